@@ -1,4 +1,4 @@
-/* One lane of classic messages: rules M1 to M4.
+/* One lane of classic messages: rules P1 to P4.
  *
  * One publisher sends its messages to whichever hub it believes in, and one listener resumes at whichever hub
  * it believes in. Each tenure has a hub, which goes on running after it has been deposed. An heir has all that
@@ -31,12 +31,12 @@ byte position, heard;           /* its place in the log, and the last message th
 
 hidden byte in_order, never_lost, heard_or_closed, i;
 
-#ifdef BREAK_M1_ROUND
+#ifdef BREAK_P1_ROUND
 #define SAFE(h) end[h]
 #else
 #define SAFE(h) committed[h]
 #endif
-#ifdef BREAK_M2_SHOWN
+#ifdef BREAK_P2_SHOWN
 #define SHOWN(h) end[h]
 #else
 #define SHOWN(h) committed[h]
@@ -66,7 +66,7 @@ inline turn_to(h) { d_step { h <= tenure; outlet = h; sent = released } }
 inline append() {
   d_step {
     sent < made && end[outlet] < ROOM; sent++;
-#ifndef BREAK_M4_REPEAT
+#ifndef BREAK_P4_REPEAT
     if
     :: sent <= LAST(outlet, end[outlet])
     :: else -> AT(outlet, end[outlet]) = sent; end[outlet]++
@@ -90,7 +90,7 @@ inline acknowledge() {
 inline replace_publisher() {
   d_step {
     KEEPS;
-#ifdef BREAK_M3_OUTBOX
+#ifdef BREAK_P3_OUTBOX
     released = made;
 #endif
     sent = released;
@@ -122,7 +122,7 @@ inline start() {
     committed[tenure] = end[tenure]; whole[tenure] = true; started = true;
     cursor = (position >= trimmed[source] && position <= end[source] -> position : committed[source]);
     printf("> hub %d starts at %d for position %d\n", source, cursor, position);
-#if defined BREAK_M2_RESUME
+#if defined BREAK_P2_RESUME
     position = cursor
 #elif !defined DRAFT_NUMBERS_ALONE
     closed = cursor != position

@@ -93,7 +93,8 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
   resp::Writer(encoded).bulks(message);
   std::array<resp::Buffer, 2> with_ids;
   for (Session* session : subscribers) {
-    if (published_at < session->subscriptions->since) continue;
+    // A gateway's client may have subscribed long before its link did.
+    if (published_at < session->subscriptions->since && !(session->gateway && id.has_place())) continue;
     if (id.origin != 0) host_.guard_message(*session);
     if (session->gateway && id.origin != 0) {
       resp::Buffer& with_id = with_ids[session->hears_turns];
@@ -113,26 +114,30 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
 
 void Channels::publish(std::string_view channel, std::string_view message, MessageId id,
                        Instant published_at) {
+  const auto hears = [&](std::string_view name, bool pattern) {
+    return !id.has_place() || host_.hears(name, pattern, channel);
+  };
   const auto found = subscribers_[kPlainChannel].find(channel);
-  if (found != subscribers_[kPlainChannel].end())
+  if (found != subscribers_[kPlainChannel].end() && hears(channel, false))
     send(found->second, {"message", channel, message}, id, published_at);
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (glob_match(pattern, channel))
+    if (glob_match(pattern, channel) && hears(pattern, true))
       send(subscribers, {"pmessage", pattern, channel, message}, id, published_at);
   }
 }
 
+void Channels::disconnect(const Subscribers& subscribers, bool for_good) {
+  for (Session* session : subscribers) {
+    if (for_good && session->hears_turns) outlet_.push(*session, ">1\r\n$4\r\nlost\r\n");
+    host_.disconnect(*session);
+  }
+}
+
 void Channels::disconnect_audience(ChannelKind kind, std::string_view name, bool for_good) {
-  const auto disconnect = [&](const Subscribers& subscribers) {
-    for (Session* session : subscribers) {
-      if (for_good && session->hears_turns) outlet_.push(*session, ">1\r\n$4\r\nlost\r\n");
-      host_.disconnect(*session);
-    }
-  };
   const StringMap<Subscribers>& named = subscribers_[kind];
-  if (const auto found = named.find(name); found != named.end()) disconnect(found->second);
+  if (const auto found = named.find(name); found != named.end()) disconnect(found->second, for_good);
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (kind == kPlainChannel && glob_match(pattern, name)) disconnect(subscribers);
+    if (kind == kPlainChannel && glob_match(pattern, name)) disconnect(subscribers, for_good);
   }
 }
 

@@ -161,6 +161,8 @@ class Executor {
   bool unblock(Session& session, bool with_error);
 
   bool has_messages() const { return !messages_.empty(); }
+  // As Host::route has it. Call it if there are messages after execute(), and replicate the result.
+  std::string_view route_messages(std::string_view entries);
   // What commands and expiry have published since the last call. Pass each to send() when it may leave.
   std::vector<Message> take_messages();
   void send(const Message& message);
@@ -171,6 +173,8 @@ class Executor {
                Instant published_at = kNever);
   // Messages for this channel or pattern may have been lost on their way here.
   void miss(std::string_view name, bool pattern);
+  // The same for all of them. A gateway does not cover that with another node's.
+  void miss_all();
 
   // For INFO and metrics.
   struct Counts {

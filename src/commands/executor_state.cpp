@@ -117,6 +117,10 @@ void Executor::keep_waiters_of(const SlotSet& slots) {
   parts_->channels.end_shard_channels_outside(slots);
 }
 
+std::string_view Executor::route_messages(std::string_view entries) {
+  return parts_->host.route(messages_, entries);
+}
+
 std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }
 
 void Executor::send(const Message& message) {
@@ -125,7 +129,7 @@ void Executor::send(const Message& message) {
     return parts_->channels.publish_to_shard(message.channel, message.text);
   }
   if (message.reach == Message::Reach::kNode) return deliver(message.channel, message.text);
-  if (!parts_->host.may_broadcast(message.made_at)) return;
+  if (parts_->host.pass_to_hub(message, true) || !parts_->host.may_broadcast(message.made_at)) return;
   const MessageId id{parts_->options.seed | 1, ++broadcasts_, message.turn};
   parts_->host.broadcast(message.channel, message.text, id);
   deliver(message.channel, message.text, id);
@@ -133,6 +137,7 @@ void Executor::send(const Message& message) {
 
 void Executor::drop(const Message& message) {
   using enum Message::Reach;
+  if (message.reach == kCluster && parts_->host.pass_to_hub(message, false)) return;
   if (message.reach == kCluster) parts_->host.broadcast_loss(message.channel, message.made_at);
   parts_->channels.disconnect_audience(message.reach == kShard ? kShardChannel : kPlainChannel,
                                        message.channel, message.reach != kCluster);
@@ -147,6 +152,13 @@ void Executor::deliver(std::string_view channel, std::string_view message, Messa
 
 void Executor::miss(std::string_view name, bool pattern) {
   parts_->channels.disconnect_audience(pattern ? kChannelPattern : kPlainChannel, name, false);
+}
+
+void Executor::miss_all() {
+  for (const ChannelKind kind : {kPlainChannel, kChannelPattern}) {
+    for (const auto& [name, subscribers] : parts_->channels.all(kind))
+      parts_->channels.disconnect(subscribers, true);
+  }
 }
 
 Executor::Counts Executor::counts() const {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include <optional>
+#include <span>
 #include <string>
 #include "base/ids.h"
 #include "base/slots.h"
@@ -49,12 +50,30 @@ class Host {
   virtual void push(Session& session, std::string_view message) = 0;
   // Comes before the push of a PUBLISH, which no primary has passed for this subscriber.
   virtual void guard_message(Session& /*subscriber*/) {}
+  // Whether a PUBLISH to this channel must be refused, since too many wait for its hub.
+  virtual bool is_backed_up(std::string_view /*channel*/) { return false; }
+  // For the request that has just run, before its entries go into the stream. Returns them, with those that
+  // keep its classic messages. The result is valid until the next call.
+  virtual std::string_view route(std::span<Message> /*messages*/, std::string_view entries) {
+    return entries;
+  }
+  // The writes before a classic message are committed, or else in doubt. Its hub passes it to
+  // Executor::deliver at each node that wants it. False below protocol level 3, where the next three do the
+  // work.
+  virtual bool pass_to_hub(const Message& /*message*/, bool /*may_leave*/) { return false; }
   // Whether a PUBLISH that has waited for its writes since then could still keep its publisher's order.
   virtual bool may_broadcast(Instant /*made_at*/) { return true; }
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
   virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
   // Has the other nodes close the subscribers of a PUBLISH that will never leave.
   virtual void broadcast_loss(std::string_view /*channel*/, Instant /*made_at*/) {}
+  // Whether the channel's hub has begun to send every message for this name, which the channel matches.
+  virtual bool hears(std::string_view /*name*/, bool /*pattern*/, std::string_view /*channel*/) {
+    return true;
+  }
+  // In each lane, this name's subscribers have had all messages up to that place, and will have all later
+  // ones. None below protocol level 3.
+  virtual std::optional<Places> covered(std::string_view /*name*/, bool /*pattern*/) { return std::nullopt; }
   // A classic channel or pattern now has this many subscribers on this node.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t /*subscribers*/) {}
   // Of this node's messages up to this number, or with 0 of all: the last one's number, or 0 once they have

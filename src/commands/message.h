@@ -1,36 +1,40 @@
 // What a command tells subscribers. The server sends it once the writes before it could be acknowledged.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
 #include "base/slots.h"
 #include "base/time.h"
+#include "messaging/host.h"
 
 namespace quorate::commands {
 
-// A request's place among those of a gateway's client.
-struct Turn {
-  bool may_overtake() const { return number % 2 == 1; }
-
-  std::uint64_t publisher = 0;  // 0 for any other client.
-  std::uint64_t number = 0;  // Twice that place, plus 1 once the client has published on more than one link.
-};
+using messaging::kAllLanes;
+using messaging::lane_of;
+using messaging::slot_of_hub;
+using messaging::Turn;
+using Lanes = messaging::LaneSet;
+inline constexpr std::size_t kMessageLanes = messaging::kLanes;
+using Places = std::array<messaging::Place, kMessageLanes>;
 
 // Tells one PUBLISH from another wherever it arrives, for gateways, which move subscribers from node to node.
+// One origin's messages reach every node in order if their channels are in the same lane.
 struct MessageId {
-  std::uint64_t origin = 0;  // The run of the node where it was published, or 0 if it goes to no other node.
+  // From protocol level 3 on, the origin is even, and stands for a lane and its hub's epoch.
+  static MessageId at(messaging::Place place, messaging::Lane lane, Turn turn) {
+    return {(place.epoch.value * kMessageLanes + lane) * 2, place.number, turn};
+  }
+  bool has_place() const { return origin != 0 && origin % 2 == 0; }
+  messaging::Place place() const { return {Epoch(origin / 2 / kMessageLanes), number}; }
+
+  // At level 2 it is odd, and stands for the run of the node where the message was published. It is 0 if the
+  // message goes to no other node.
+  std::uint64_t origin = 0;
   std::uint64_t number = 0;  // Rises with each.
   Turn turn;
 };
-
-// One origin's messages reach every node in order if their channels are in the same lane.
-inline constexpr std::size_t kMessageLanes = 8;
-inline std::size_t lane_of(std::string_view channel) { return key_slot(channel) % kMessageLanes; }
-using Lanes = std::uint8_t;  // A bit for each.
-inline constexpr Lanes kAllLanes = (1 << kMessageLanes) - 1;
-// The primary that serves this slot is the lane's hub.
-inline Slot slot_of_hub(std::size_t lane) { return lane * kSlotCount / kMessageLanes; }
 
 // By then every gateway that is in touch has moved its subscribers to a slot's new owner.
 inline constexpr Duration kTimeToFollow = 5s;
@@ -49,6 +53,10 @@ struct Message {
   std::string text;
   Instant made_at{};
   Turn turn;
+  // Host::route gives a classic message one of these. Either its shard keeps it, or its reply waits for its
+  // hub.
+  messaging::Ledger::Arrival kept = 0;
+  messaging::Ticket ticket;
 
   std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
 };

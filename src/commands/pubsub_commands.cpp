@@ -1,4 +1,4 @@
-// Publishing and subscribing. Messages are not data: they are neither stored nor replicated.
+// Publishing and subscribing. docs/dev/design-messages.md says how a classic message travels.
 #include "commands/families.h"
 #include "commands/parts.h"
 
@@ -53,6 +53,10 @@ void publish(Call& call) {
   Executor::Parts& parts = call.executor.parts();
   if (parts.current.published_bytes > kMaxPublishedBytes) {
     parts.stop("ERR One transaction or script may publish 64 MiB at most, so nothing was changed");
+    return call.fail(parts.stop_error);
+  }
+  if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1])) {
+    parts.stop(std::string(text_of(resp::Reason::kHubBackedUp)));
     return call.fail(parts.stop_error);
   }
   parts.publish(kReach, call[1], call[2]);

@@ -1,1 +1,1 @@
-quorate_layer(keyspace quorate_replication quorate_os quorate_rdb lib::absl quorate_sessions)
+quorate_layer(keyspace quorate_replication quorate_os quorate_rdb lib::absl quorate_sessions quorate_messaging)

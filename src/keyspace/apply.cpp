@@ -5,8 +5,8 @@
 #include "base/check.h"
 #include "base/entry.h"
 #include "keyspace/hash/hashes.h"
+#include "keyspace/message_effects.h"
 #include "keyspace/prefetcher.h"
-#include "keyspace/session_effects.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {
@@ -67,6 +67,8 @@ bool apply_effect(Store& store, Handle& handle, EffectCode code, ByteReader& in)
       store.drop(handle.slot);
       handle = store.locate(handle.slot, handle.key);
       return true;
+    case kChangeMessages:
+      return apply_message_effect(store.ledger(), handle.slot, in);
     default:
       break;
   }
@@ -102,7 +104,7 @@ bool apply_entry(Store& store, Opened& entry) {
 
 // An effect on a member starts with its name. One HSET makes a run of them.
 void add_members(Prefetcher& prefetcher, const Opened& entry) {
-  if (type_of(entry.code) < Type::kHash || is_session_effect(entry.code)) return;
+  if (type_of(entry.code) < Type::kHash || !concerns_a_key(entry.code)) return;
   ByteReader in = entry.in;
   if (entry.code != kSetField) return prefetcher.add_member(in.string());
   for (unsigned i = 0; i < Prefetcher::kMaxMembers; ++i) {
@@ -160,6 +162,7 @@ bool visit_effects(std::string_view entries,
       if (!in.ok()) return false;
       visit(entry->slot, key, code);
       scratch.erase(handle);
+      if (code == kChangeMessages) scratch.ledger().clear();
     }
   }
   return entries.empty();

@@ -1,7 +1,7 @@
 #include "keyspace/dirty_keys.h"
 
 #include "keyspace/apply.h"
-#include "keyspace/session_effects.h"
+#include "keyspace/message_effects.h"
 #include "keyspace/snapshot.h"
 
 namespace quorate::keyspace {
@@ -44,7 +44,7 @@ std::unique_ptr<replication::DirtyKeys> forget_touched(Store& store, std::string
   bool drops_slot = false;
   const bool sound = visit_effects(entries, [&](Slot slot, std::string_view key, EffectCode code) {
     drops_slot |= code == kDropSlot;
-    if (!is_session_effect(code)) keys.emplace(slot, key);
+    if (concerns_a_key(code)) keys.emplace(slot, key);
   });
   if (!sound || drops_slot) return nullptr;
   for (const auto& [slot, key] : keys) {
@@ -52,6 +52,7 @@ std::unique_ptr<replication::DirtyKeys> forget_touched(Store& store, std::string
     store.erase(handle);
   }
   store.sessions().clear();
+  store.ledger().clear();
   return std::make_unique<Tracker>(store, std::move(keys));
 }
 

@@ -6,7 +6,7 @@
 #include "keyspace/dirty_keys.h"
 #include "keyspace/hash/hashes.h"
 #include "keyspace/library.h"
-#include "keyspace/session_effects.h"
+#include "keyspace/message_effects.h"
 #include "keyspace/snapshot.h"
 #include "keyspace/strings.h"
 
@@ -237,6 +237,7 @@ bool Keyspace::apply(std::string_view entries) {
 void Keyspace::clear() {
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
   store_.sessions().clear();
+  store_.ledger().clear();
   holds_ = Holds();
 }
 
@@ -263,7 +264,7 @@ std::optional<std::vector<std::uint64_t>> Keyspace::keys_in(std::string_view ent
   bool drops_slot = false;
   const bool sound = visit_effects(entries, [&](Slot, std::string_view key, EffectCode code) {
     drops_slot |= code == kDropSlot;
-    if (!is_session_effect(code)) keys.push_back(footprint_of(key));
+    if (concerns_a_key(code)) keys.push_back(footprint_of(key));
   });
   return sound && !drops_slot ? std::optional(std::move(keys)) : std::nullopt;
 }
@@ -275,6 +276,7 @@ void Keyspace::describe_drop(const SlotSet& slots, std::string& entries) const {
   });
   describe_dropped_replies(store_.sessions(), slots, writer);
   writer.close();
+  describe_dropped_messages(store_.ledger(), slots, entries);
 }
 
 }  // namespace quorate::keyspace

@@ -6,7 +6,7 @@
 
 #include "base/entry.h"
 #include "keyspace/hash/packed_hash.h"
-#include "keyspace/session_effects.h"
+#include "keyspace/message_effects.h"
 #include "keyspace/work.h"
 #include "os/entropy.h"
 
@@ -45,8 +45,12 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     if (last_pieces_.empty()) {
       EntryWriter out(piece);
       walking_.interrupted = true;
-      // All in one piece, so that a floor and the replies above it are of the same moment.
-      if (!std::exchange(sessions_described_, true)) describe_sessions(store_.sessions(), slots_, out);
+      // All in one piece, so that a floor and the replies above it are of the same moment, as is a lane's
+      // log.
+      if (!std::exchange(tables_described_, true)) {
+        describe_messages(store_.ledger(), slots_, piece);
+        describe_sessions(store_.sessions(), slots_, out);
+      }
       for (const auto& [slot, stage] : std::exchange(abandoned_, {})) out.add(slot, stage, kDeleteKey);
       const bool more = fill(out, piece.size() + budget);
       out.close();
@@ -235,7 +239,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   bool retried_ = false;             // The last rank has had one try in small steps.
   Walking walking_;
   std::vector<Key> abandoned_;  // Stages that the reader has yet to be told to delete.
-  bool sessions_described_ = false;
+  bool tables_described_ = false;
   std::deque<std::string> last_pieces_;
   std::vector<std::pair<Slot, const Item*>> found_;
 };

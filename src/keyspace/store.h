@@ -8,6 +8,7 @@
 #include "base/slots.h"
 #include "keyspace/hash_table.h"
 #include "keyspace/item.h"
+#include "messaging/ledger.h"
 #include "sessions/session_table.h"
 
 namespace quorate::keyspace {
@@ -58,6 +59,8 @@ class Store {
 
   sessions::SessionTable& sessions() { return sessions_; }
   const sessions::SessionTable& sessions() const { return sessions_; }
+  messaging::Ledger& ledger() { return ledger_; }
+  const messaging::Ledger& ledger() const { return ledger_; }
 
   Handle locate(Slot slot, std::string_view key, std::uint64_t hash) const {
     const ItemTable::Place place = slots_[slot].table.locate(key, hash);
@@ -111,6 +114,7 @@ class Store {
   std::vector<Observer*> observers_;
   Undo* undo_ = nullptr;
   sessions::SessionTable sessions_;
+  messaging::Ledger ledger_;
 };
 
 }  // namespace quorate::keyspace

@@ -59,6 +59,8 @@ class Exchange {
 
   // Of the messages that wait here for this lane's hub.
   std::size_t bytes_waiting(Lane lane) const { return publishers_[lane].bytes(); }
+  // Whether any of them would end with this node, since no shard keeps them.
+  bool has_own_messages() const { return std::ranges::any_of(publishers_, &Publisher::has_own_messages); }
   // A mark that lies after all that has been published or asked so far.
   Serial mark() { return ++serials_; }
   // Whether a message from before the mark, which came after `since`, is the next that some hub has to take.

@@ -1,4 +1,4 @@
-// How far a reader has had a lane, and whether a source of messages goes on from there (M2). A node's source
+// How far a reader has had a lane, and whether a source of messages goes on from there (P2). A node's source
 // is a hub, and a gateway's is a node. Whoever finds no source that does must close its subscribers.
 #pragma once
 

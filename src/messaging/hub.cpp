@@ -19,7 +19,7 @@ Hub::Hub(Parts parts, Lane lane, Epoch epoch, Instant now)
       trim_at_(now + parts.limits.keep_for),
       trim_through_(log_.end().number) {
   batches_.push_back({parts_.rounds.next(), log_.end().number});
-  if (QUORATE_BROKEN("M1_inherited")) committed_ = log_.end();
+  if (QUORATE_BROKEN("P1_inherited")) committed_ = log_.end();
 }
 
 void Hub::take(LinkId from, const frame::Offer& offer, Instant now) {
@@ -91,22 +91,22 @@ bool Hub::append_offered() {
   }
   offered_.clear();
   batch.end = log_.end().number;
-  if (QUORATE_BROKEN("M1_confirm")) {
+  if (QUORATE_BROKEN("P1_confirm")) {
     for (const auto& [link, serial] : batch.taken) parts_.wires.send(link, lane_, frame::Taken{serial});
   }
   return true;
 }
 
-// After a move, two shards may each keep some of one origin's messages, and the later must wait (M4).
+// After a move, two shards may each keep some of one origin's messages, and the later must wait (P4).
 bool Hub::admit(const Offered& offered) {
   const std::optional<Post> post = decoded<Post>(offered.post);
   const std::uint64_t latest = post ? log_.latest_of(post->id.origin) : 0;
-  if (post && post->id.number <= latest && !QUORATE_BROKEN("M4_repeat")) {
+  if (post && post->id.number <= latest && !QUORATE_BROKEN("P4_repeat")) {
     QUORATE_PROBE("offer_repeated");
     return true;
   }
   const bool early =
-      post && post->kind == Post::Kind::kKept && post->id.number > latest + 1 && !QUORATE_BROKEN("M4_early");
+      post && post->kind == Post::Kind::kKept && post->id.number > latest + 1 && !QUORATE_BROKEN("P4_early");
   if (early && !offered.offer.insists) {
     QUORATE_PROBE("offer_early");
     parts_.wires.send(offered.from, lane_, frame::Declined{.early = true});
@@ -147,7 +147,7 @@ void Hub::commit(Instant now) {
 bool Hub::answer_asks(Instant now) {
   if (!committed_) return true;
   while (!asked_.empty() && ((asked_.front().round && parts_.rounds.has_led_through(asked_.front().round)) ||
-                             QUORATE_BROKEN("M1_inherited"))) {
+                             QUORATE_BROKEN("P1_inherited"))) {
     const Asked asked = asked_.front();
     asked_.pop_front();
     if (Session& session = sessions_.at(asked.from); !session.started) start(asked.from, session, now);
@@ -166,7 +166,7 @@ void Hub::start(LinkId link, Session& session, Instant now) {
   const bool resumes = session.from && *session.from <= *committed_ && log_.reaches(*session.from);
   const Place from = resumes ? *session.from : *committed_;
   parts_.wires.send(link, lane_, frame::Started{session.listen, {session.last_want, from}});
-  if (QUORATE_BROKEN("M2_replay")) return;
+  if (QUORATE_BROKEN("P2_replay")) return;
   for (std::uint64_t number = from.number + 1; number <= committed_->number; ++number) {
     QUORATE_PROBE("message_replayed");
     forward(number, link, now);
@@ -196,7 +196,7 @@ void Hub::forward(std::uint64_t number, std::optional<LinkId> only, Instant now)
     }
     QUORATE_PROBE("listener_overflowed");
     parts_.host.count_overflow();
-    if (QUORATE_BROKEN("M2_overflow")) continue;
+    if (QUORATE_BROKEN("P2_overflow")) continue;
     parts_.wires.send(link, lane_, frame::Dismissed{});
     forget_listener(link);
   }

@@ -1,5 +1,5 @@
 // Serves one lane, for as long as this node leads the shard that has the lane's slot. It appends each message
-// to the lane's log, and tells publishers and listeners only of what every copy has (M1). So a hub that has
+// to the lane's log, and tells publishers and listeners only of what every copy has (P1). So a hub that has
 // been deposed confirms nothing, and its heir can go on from any place that a listener has reached.
 #pragma once
 

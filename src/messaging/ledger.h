@@ -1,5 +1,5 @@
-// The messages that every copy of a shard holds: the logs of the lanes whose hub it is (M1), and the messages
-// of its own writes that no hub is known to have (M3). It belongs to the shard's data, and changes only by
+// The messages that every copy of a shard holds: the logs of the lanes whose hub it is (P1), and the messages
+// of its own writes that no hub is known to have (P3). It belongs to the shard's data, and changes only by
 // entries of the shard's stream, so it follows its slots through failovers, moves and restarts.
 #pragma once
 

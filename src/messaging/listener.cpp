@@ -48,7 +48,7 @@ void Listener::take(const frame::Started& started, Instant now) {
   backoff_ = {};
   hear(now);
   if (detector_ && detector_->joint_with(started.noted.from) != GapDetector::Joint::kSeamless &&
-      !QUORATE_BROKEN("M2_resume")) {
+      !QUORATE_BROKEN("P2_resume")) {
     QUORATE_PROBE("listener_too_late");
     close_subscribers();
   }
@@ -67,7 +67,7 @@ void Listener::take(const frame::Delivery& delivery, Instant now) {
   if (!hear(now) || !detector_->advance(delivery.place)) return;
   const std::optional<Post> post = decoded<Post>(delivery.post);
   if (!post || post->kind == Post::Kind::kLoss)
-    return QUORATE_BROKEN("M4_loss") ? void() : close_subscribers();
+    return QUORATE_BROKEN("P4_loss") ? void() : close_subscribers();
   last_made_at_ = std::max(last_made_at_, now - Duration(delivery.age_micros));
   host_.deliver(*post, delivery.place, last_made_at_);
 }
@@ -91,7 +91,7 @@ void Listener::note(const frame::Noted& noted) {
       continue;
     }
     const auto& [name, unnoted] = *next;
-    if (unnoted.owed_after && *unnoted.owed_after != noted.from && !QUORATE_BROKEN("M2_promise")) {
+    if (unnoted.owed_after && *unnoted.owed_after != noted.from && !QUORATE_BROKEN("P2_promise")) {
       QUORATE_PROBE("subscription_noted_too_late");
       host_.miss(name.second, name.first);
     }
@@ -143,10 +143,10 @@ Instant Listener::tick(Instant now) {
     return silent_since_ = stale_since_ = kNever, due;
 
   silent_since_ = std::min(silent_since_, now);
-  if (!waiting_.empty() && now >= silent_since_ + kPatience) stop_waiting();
+  if (!waiting_.empty() && (hub_down_ || now >= silent_since_ + kPatience)) stop_waiting();
   if (!waiting_.empty()) due = std::min(due, silent_since_ + kPatience);
   stale_since_ = hub_down_ ? now : std::min(stale_since_, now);
-  if (now >= stale_since_ + kLongestSilence && !QUORATE_BROKEN("M2_silence")) {
+  if (now >= stale_since_ + kLongestSilence && !QUORATE_BROKEN("P2_silence")) {
     QUORATE_PROBE("hub_silent_too_long");
     stale_since_ = now;
     close_subscribers();

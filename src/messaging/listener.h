@@ -1,6 +1,6 @@
 // Brings one lane's messages to this node's subscribers. It keeps its place in the lane's log, which messages
 // and heartbeats advance. After any change of hub or link it resumes from that place, or closes its
-// subscribers (M2).
+// subscribers (P2).
 #pragma once
 
 #include <deque>
@@ -25,7 +25,7 @@ class Listener {
   // Returns whether the subscriptions to this name wait for the hub. If so, the ticket is settled later.
   bool want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket);
   void set_role(std::optional<ShardId> leads);
-  // While the hub's shard is known to be down, its silence hides nothing.
+  // While the hub's shard is known to be down, its silence hides nothing, and nobody waits for it.
   void set_hub_down(bool down) { hub_down_ = down; }
 
   void take(const frame::Started& started, Instant now);

@@ -14,7 +14,7 @@ void Outbox::lead(Tenure tenure, const SlotSet& slots) {
   if (fresh) std::ranges::generate(last_ids_, [&] { return PostId{random_.nonzero(), 0}; });
   const bool gains = !(slots - std::exchange(slots_, slots)).empty();
   if (!fresh && !gains) return;
-  released_ = QUORATE_BROKEN("M3_heir") ? ledger_.last_arrival() : 0;
+  released_ = QUORATE_BROKEN("P3_heir") ? ledger_.last_arrival() : 0;
   doubt();
 }
 
@@ -23,7 +23,7 @@ Ledger::Arrival Outbox::keep(Slot slot, std::string_view channel, std::string_vi
   ++id.number;
   const std::string post = encoded(Post{id, Post::Kind::kKept, channel, text, turn});
   host_.write(slot, change::Keep{post});
-  if (QUORATE_BROKEN("M3_commit")) release(ledger_.last_arrival(), kNever, kNever);
+  if (QUORATE_BROKEN("P3_commit")) release(ledger_.last_arrival(), kNever, kNever);
   return ledger_.last_arrival();
 }
 

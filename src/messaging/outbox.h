@@ -1,4 +1,4 @@
-// Looks after the messages that a shard's writes have published (M3). Each is written into the shard's stream
+// Looks after the messages that a shard's writes have published (P3). Each is written into the shard's stream
 // with its write, is passed on once that is committed, and is forgotten when its hub has it. An heir, or a
 // shard that gains the write's slot, passes on those that it finds.
 #pragma once

@@ -47,7 +47,7 @@ void Publisher::take(const frame::Declined& declined, Instant now) {
 }
 
 void Publisher::restart(bool failed, Instant now) {
-  if (QUORATE_BROKEN("M1_resend") && sent_ > 0) take(frame::Taken{queue_[sent_ - 1].serial});
+  if (QUORATE_BROKEN("P1_resend") && sent_ > 0) take(frame::Taken{queue_[sent_ - 1].serial});
   sent_ = sent_bytes_ = 0;
   opened_ = insists_ = false;
   failed ? backoff_.fail(now) : void(backoff_ = {});

@@ -30,6 +30,9 @@ class Publisher {
   Instant tick(Instant now);
 
   std::size_t bytes() const { return bytes_; }
+  bool has_own_messages() const {
+    return std::ranges::any_of(queue_, [](const Item& item) { return item.kind != Post::Kind::kKept; });
+  }
   // Since when the oldest message has waited, if its serial is no higher than this.
   Instant waiting_since(Serial through) const {
     return queue_.empty() || queue_.front().serial > through ? kNever : queue_.front().added_at;

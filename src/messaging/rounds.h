@@ -36,7 +36,7 @@ class Rounds {
   void begin() {
     if (!std::exchange(wanted_, false)) return;
     begun_ = next();
-    if (host_.has_lone_writes() && !QUORATE_BROKEN("M1_lone")) last_lone_ = begun_;
+    if (host_.has_lone_writes() && !QUORATE_BROKEN("P1_lone")) last_lone_ = begun_;
     host_.begin_round(begun_);
   }
   void end(Round round, bool passed) {

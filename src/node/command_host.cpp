@@ -10,8 +10,6 @@ namespace {
 
 using replication::Gate;
 
-constexpr Duration kWaitForHubs = 250ms;
-
 }  // namespace
 
 bool CommandHost::out_of_memory() {
@@ -70,16 +68,19 @@ void CommandHost::guard_message(commands::Session& subscriber) {
   parts_.dispatcher.guard_message(static_cast<Connection&>(subscriber));
 }
 
-void CommandHost::broadcast(std::string_view channel, std::string_view message, commands::MessageId id) {
-  parts_.broadcaster.publish(channel, message, id);
+bool CommandHost::may_broadcast(Instant made_at) {
+  Broadcaster* const broadcaster = parts_.messenger.broadcaster();
+  return broadcaster == nullptr || broadcaster->admit(made_at);
 }
 
-// A client expects every message that is published after it has seen its subscription confirmed.
-void CommandHost::interest(std::string_view name, bool pattern, std::size_t subscribers) {
-  if (!parts_.broadcaster.set_interest(name, pattern, subscribers) || parts_.broadcaster.settled()) return;
-  parts_.dispatcher.delay_reply([this, deadline = os::now() + kWaitForHubs](resp::Writer&, Instant now) {
-    return parts_.broadcaster.settled() || now >= deadline ? std::nullopt : std::optional(deadline);
-  });
+void CommandHost::broadcast(std::string_view channel, std::string_view message, commands::MessageId id) {
+  if (Broadcaster* const broadcaster = parts_.messenger.broadcaster())
+    broadcaster->publish(channel, message, id);
+}
+
+void CommandHost::broadcast_loss(std::string_view channel, Instant made_at) {
+  if (Broadcaster* const broadcaster = parts_.messenger.broadcaster())
+    broadcaster->tell_of_loss(channel, made_at);
 }
 
 std::string CommandHost::describe(const commands::Session& session) {

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "node/commands/families.h"
-#include "node/links/broadcaster.h"
+#include "node/messages/messenger.h"
+#include "node/messages/slot_history.h"
 #include "node/stand_in.h"
 
 namespace quorate::node {
@@ -16,7 +17,8 @@ class CommandHost final : public FamilyHost {
     const serving::Service& service;
     const Imports& imports;
     Dispatcher& dispatcher;
-    Broadcaster& broadcaster;
+    Messenger& messenger;
+    const SlotHistory& slot_history;
     const StandIn& stand_in;
   };
 
@@ -39,24 +41,33 @@ class CommandHost final : public FamilyHost {
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
   void guard_message(commands::Session& subscriber) override;
-  bool may_broadcast(Instant made_at) override { return parts_.broadcaster.admit(made_at); }
+  bool is_backed_up(std::string_view channel) override { return parts_.messenger.is_backed_up(channel); }
+  std::string_view route(std::span<commands::Message> messages, std::string_view entries) override {
+    return parts_.messenger.route(messages, entries);
+  }
+  bool pass_to_hub(const commands::Message& message, bool may_leave) override {
+    return parts_.messenger.pass_to_hub(message, may_leave);
+  }
+  bool may_broadcast(Instant made_at) override;
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
-  void broadcast_loss(std::string_view channel, Instant made_at) override {
-    parts_.broadcaster.tell_of_loss(channel, made_at);
+  void broadcast_loss(std::string_view channel, Instant made_at) override;
+  bool hears(std::string_view name, bool pattern, std::string_view channel) override {
+    return parts_.messenger.hears(name, pattern, channel);
   }
-  void interest(std::string_view name, bool pattern, std::size_t subscribers) override;
-  std::uint64_t undelivered(std::uint64_t through) override {
-    return parts_.broadcaster.undelivered(through);
+  std::optional<commands::Places> covered(std::string_view name, bool pattern) override {
+    return parts_.messenger.covered(name, pattern);
   }
+  void interest(std::string_view name, bool pattern, std::size_t subscribers) override {
+    parts_.messenger.interest(name, pattern, subscribers);
+  }
+  std::uint64_t undelivered(std::uint64_t through) override { return parts_.messenger.undelivered(through); }
   std::uint64_t unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) override {
-    return parts_.broadcaster.unheard(lanes, epochs, mark);
+    return parts_.messenger.unheard(lanes, epochs, mark);
   }
-  bool was_handed_over(Slot slot) override { return parts_.broadcaster.slot_history().was_handed_over(slot); }
-  bool follows(Slot slot, Epoch epoch) override {
-    return parts_.broadcaster.slot_history().follows(slot, epoch);
-  }
+  bool was_handed_over(Slot slot) override { return parts_.slot_history.was_handed_over(slot); }
+  bool follows(Slot slot, Epoch epoch) override { return parts_.slot_history.follows(slot, epoch); }
   std::size_t audience_beyond(ShardId shard, std::string_view channel) override {
-    return parts_.broadcaster.hub().audience_beyond(shard, channel);
+    return parts_.messenger.audience_beyond(shard, channel);
   }
   std::string describe(const commands::Session& session) override;
   void disconnect(commands::Session& session) override;

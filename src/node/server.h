@@ -12,7 +12,6 @@
 #include "node/gateways.h"
 #include "node/health.h"
 #include "node/http/site.h"
-#include "node/links/broadcaster.h"
 #include "node/links/lapsed_links.h"
 #include "node/live/reloader.h"
 #include "node/memory_share.h"
@@ -74,7 +73,7 @@ class Server {
   // These come early: signals must be blocked before any thread starts, and every stream needs the loop.
   net::Loop loop_;
   Shutdown shutdown_{
-      {service_manager_, bus_, agent_, replica_, service_, executor_, clients_, broadcaster_, listener_},
+      {service_manager_, bus_, agent_, replica_, service_, executor_, clients_, messenger_, listener_},
       loop_};
   net::Mailbox<BusNews> news_;
   net::Resolver resolver_;
@@ -87,7 +86,7 @@ class Server {
   replication::ShardCopy replica_;
 
   CommandHost command_host_{
-      {settings_, executor_, replica_, service_, imports_, dispatcher_, broadcaster_, stand_in_},
+      {settings_, executor_, replica_, service_, imports_, dispatcher_, messenger_, slot_history_, stand_in_},
       family_parts()};
   commands::Executor executor_;
   serving::Service service_;
@@ -103,7 +102,8 @@ class Server {
   LapsedLinks lapsed_links_{links_};
   reads::ReplicaReads replica_reads_{loop_,    links_,      replica_, executor_,
                                      service_, dispatcher_, live_,    stats_};
-  Broadcaster broadcaster_;
+  Messenger messenger_;
+  SlotHistory slot_history_;
   Bus bus_;
   AgentCalls agent_{bus_};
   LiveConfig live_{settings_, executor_, health_, loop_, folder_, links_, [this] { apply_settings(); }};

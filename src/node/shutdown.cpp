@@ -83,7 +83,7 @@ bool Shutdown::stage_complete(Instant now) const {
       return spent >= kLeastConfirming && parts_.service.replies.empty();
     case Stage::kClosing:
       return parts_.replica.stopped() && (parts_.clients.all().empty() || spent >= kMaxWaitForClients) &&
-             (spent >= kMaxWaitForHubs || parts_.broadcaster.flushed());
+             (spent >= kMaxWaitForHubs || parts_.messenger.flushed());
     default:
       return false;
   }

@@ -8,7 +8,7 @@
 #include "net/listener.h"
 #include "node/agent_calls.h"
 #include "node/clients/dispatcher.h"
-#include "node/links/broadcaster.h"
+#include "node/messages/messenger.h"
 #include "os/service_manager.h"
 
 namespace quorate::node {
@@ -23,7 +23,7 @@ class Shutdown {
     serving::Service& service;
     commands::Executor& executor;
     Clients& clients;
-    Broadcaster& broadcaster;
+    Messenger& messenger;
     std::optional<net::Listener>& listener;
   };
 

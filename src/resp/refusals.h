@@ -81,6 +81,8 @@ enum class Reason : std::uint8_t {
   kNotResp,
   kScanElsewhere,
   kReady,  // A gateway's blocked command would find something now (N11).
+  kHubBackedUp,
+  kUnconfirmedMessage,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -224,6 +226,10 @@ inline constexpr RefusalRow kRefusals[] = {
     {kScanElsewhere, kShard, Ran::kNo, Remedy::kRetry,
      "TRYAGAIN Slots have left this node, and their present owner has not answered for them"},
     {kReady, kRequest, Ran::kNo, Remedy::kGateway, "READY Send the command again if its client still waits"},
+    {kHubBackedUp, kKeys, Ran::kNo, Remedy::kRetry,
+     "TRYAGAIN Too many messages wait for this channel's hub, so nothing was changed or published"},
+    {kUnconfirmedMessage, kRequest, Ran::kMaybe, Remedy::kNone,
+     "INDOUBT The channel's hub has not confirmed the message; it may or may not have been published"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

@@ -25,7 +25,7 @@ def test_a_message_follows_its_connections_writes_and_shares_their_fate(make_clu
         cluster.primary(0),
         cluster.primary(1),
     )
-    written, channel = cluster.key(0), cluster.key(1)
+    written, channel = cluster.key(0), cluster.channel(hub=1, home=1)
     verb = "SPUBLISH" if way == "SPUBLISH" else "PUBLISH"
     commands = {
         "transaction": [("MULTI",), ("DEL", channel), (verb, channel, "changed"), ("EXEC",)],
@@ -80,9 +80,10 @@ def test_a_message_shares_the_fate_of_a_write_whose_error_found_its_tls_record_h
 def test_a_publishing_script_waits_for_the_one_before_it(make_cluster):
     cluster = make_cluster(replicas=0, node_timeout="60s")
     keys, gateway = [cluster.key(shard) for shard in range(2)], cluster.add_gateway()
-    script = "return redis.call('Publish', 'news', ARGV[1])"
+    channel = cluster.channel(hub=1)
+    script = f"return redis.call('Publish', '{channel}', ARGV[1])"
     with gateway.connect() as client, cluster.primary(1).connect() as subscriber:
-        assert subscriber.call("SUBSCRIBE", "news") and client.call("MGET", *keys) == [None, None]
+        assert subscriber.call("SUBSCRIBE", channel) and client.call("MGET", *keys) == [None, None]
         cluster.primary(0).pause()
         client.send(*(("EVAL", script, 1, key, key) for key in keys))
         assert gateway.call("EVAL", script, 1, keys[1], "first") == 1 and texts(subscriber, 1) == ["first"]

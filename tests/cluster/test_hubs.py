@@ -174,32 +174,30 @@ def test_a_message_does_not_tell_of_a_write_that_found_no_memory(make_cluster):
         assert client.call("PUBLISH", "news", "full") == 0
 
 
-def test_a_hub_that_wakes_replaced_closes_its_subscribers(cluster):
+def test_a_hub_that_wakes_replaced_gives_its_subscribers_what_they_missed(cluster):
     hub = cluster.primary(0)
     channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
     with hub.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", channel)
         hub.pause()
-        cluster.wait_for_heir(0, hub)
+        assert cluster.wait_for_heir(0, hub).call("PUBLISH", channel, "missed") == 0
         hub.resume()
-        wait_until(lambda: hub.call("PUBSUB", "NUMSUB", channel)[1] == 0, "the subscriber to be closed")
+        assert texts(subscriber, 1) == ["missed"]
 
 
 @pytest.mark.slow
 def test_a_message_that_is_sent_again_in_its_own_turn_arrives(make_cluster):
-    """The old hub is paused, so the copies that go to the new one arrive first."""
+    """Each turn of the sender is long, and its hub changes amid them."""
     cluster = make_cluster(shards=3, spares=2, node_timeout="20s", evict_after="20s")
     copies = [node for shard in range(3) for node in cluster.copies(shard)]
     listener, sender = (node for node in cluster.nodes if node not in copies)
     channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
-    old, heir, _ = cluster.copies(0)
-    with listener.connect() as subscriber, sender.connect() as client:
+    _, heir, _ = cluster.copies(0)
+    with listener.connect() as subscriber, sender.connect() as client, heir.connect() as admin:
         assert subscriber.call("SUBSCRIBE", channel)
         client.call("PUBLISH", channel, "first")
         assert texts(subscriber, 1) == ["first"]
-        assert heir.call("CLUSTER", "FAILOVER") == "OK"
-        wait_until(lambda: min(client.call("CLUSTER", "SLOTS"))[2][1] == heir.port, "the news")
-        old.pause()
+        admin.send(("CLUSTER", "FAILOVER"))
         # A slow command ends the client's share of a turn, so each message is stamped inside the next.
         slow, sent, until = (
             ("COMMAND", "LIST", "FILTERBY", "PATTERN", "*[" + "x" * 1000 + "]"),
@@ -209,5 +207,6 @@ def test_a_message_that_is_sent_again_in_its_own_turn_arrives(make_cluster):
         while time.time() < until:
             client.pipeline(each for n in range(100) for each in (slow, ("PUBLISH", channel, sent + n)))
             sent += 100
+        assert admin.read() == "OK" and heir.call("ROLE")[0] == "master"
         for n in range(sent):
             assert texts(subscriber, 1) == [str(n)]

@@ -75,10 +75,12 @@ def test_a_stalled_hub_changes_no_publishers_order(make_cluster):
         hub.pause()
         publish_with(client, keys[0], CHANNEL, 1)
         publish_with(client, keys[1], CHANNEL, 2)
-        assert texts(subscriber, 1) == ["2"]
         hub.resume()
-        with pytest.raises(ConnectionError):
-            subscriber.read()
+        if texts(subscriber, 1) == ["1"]:
+            assert texts(subscriber, 1) == ["2"]
+        else:
+            with pytest.raises(ConnectionError):
+                subscriber.read()
 
 
 @pytest.mark.slow
@@ -128,53 +130,55 @@ def test_a_hand_over_drops_no_message_in_silence(network, make_cluster, way):
 
 
 @pytest.mark.slow
-def test_a_message_that_waits_too_long_for_its_hub_closes_its_subscribers(network, make_cluster):
+def test_a_message_that_waits_long_for_its_hub_is_in_doubt_or_kept(network, make_cluster):
     cluster = make_cluster(replicas=0, node_timeout="60s")
     hub, origin = cluster.primary(0), cluster.primary(1)
-    with cluster.primary(2).connect() as subscriber:
+    with cluster.primary(2).connect() as subscriber, origin.connect() as client:
         assert subscriber.call("SUBSCRIBE", CHANNEL)
         drop_packets(f"tcp dport {hub.port + 10000} tcp flags syn")
-        assert origin.call("PUBLISH", CHANNEL, "lost") == 0
-        time.sleep(5.5)
+        publish_with(client, cluster.key(1), CHANNEL, "kept")
+        before, lost, after = client.pipeline([("ECHO", 1), ("PUBLISH", CHANNEL, "lost"), ("ECHO", 2)])
+        assert (before, lost.code, after) == ("1", "INDOUBT", "2")
         heal()
-        with contextlib.suppress(ConnectionError):
-            assert texts(subscriber, 1) == ["lost"]
+        assert client.call("PUBLISH", CHANNEL, "last") == 0
+        assert list(iter(lambda: subscriber.read()[-1], "last")) in (["kept"], ["kept", "lost"])
 
 
 def test_a_failed_primarys_message_does_not_follow_its_heirs(network, cluster):
-    old, hub = cluster.primary(1), cluster.primary(0)
-    with cluster.primary(2).connect() as subscriber:
+    old, hub, key = cluster.primary(1), cluster.primary(0), cluster.key(1)
+    with cluster.primary(2).connect() as subscriber, old.connect() as client:
         assert subscriber.call("SUBSCRIBE", CHANNEL)
         assert old.call("PUBLISH", CHANNEL, 0) == 0 and texts(subscriber, 1) == ["0"]
         drop_packets(*(f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(old)))
-        assert old.call("PUBLISH", CHANNEL, 1) == 0
+        publish_with(client, key, CHANNEL, 1)
         old.pause()
-        heir = cluster.wait_for_heir(1, old)
-        assert heir.call("PUBLISH", CHANNEL, 2) == 0 and texts(subscriber, 1) == ["2"]
+        with cluster.wait_for_heir(1, old).connect() as at_heir:
+            publish_with(at_heir, key, CHANNEL, 2)
+        assert texts(subscriber, 2) == ["1", "2"]
         heal()
         old.resume()
         cluster.wait_healthy()
-        old.call("PUBLISH", CHANNEL, 3)
-        with contextlib.suppress(ConnectionError):  # It stays open if the late one died with its link.
-            assert texts(subscriber, 1) == ["3"]
+        assert old.call("PUBLISH", CHANNEL, 3) == 0 and texts(subscriber, 1) == ["3"]
 
 
-def test_a_node_that_is_late_to_a_new_hub_closes_those_who_missed_a_message(network, make_cluster):
+@pytest.mark.parametrize("behind", [0, 12])
+def test_a_node_that_is_late_to_a_new_hub_resumes_or_closes_its_subscribers(network, make_cluster, behind):
+    """It resumes unless more megabytes have passed than the hub keeps."""
     cluster = make_cluster(spares=1)
     (late,) = set(cluster.nodes) - {node for shard in range(3) for node in cluster.copies(shard)}
-    quiet_channel = next(name for n in range(99) if key_slot(name := f"quiet{n}") % 8 == 0)
     hub, publisher, bus = cluster.primary(0), cluster.primary(1), late.port + 10000
     with late.connect() as missing, late.connect() as quiet, publisher.connect() as client:
-        assert missing.call("SUBSCRIBE", CHANNEL) and client.call("GATEWAY", "HELLO", "test")
-        assert quiet.call("SUBSCRIBE", quiet_channel)
+        assert missing.call("SUBSCRIBE", CHANNEL)
+        assert quiet.call("SUBSCRIBE", cluster.channel(hub=2) if behind else f"{{{CHANNEL}}}quiet")
         drop_packets(f"udp dport {bus}", f"udp sport {bus}")
         hub.kill()
         cluster.wait_for_heir(0, hub)
         assert client.call("PUBLISH", CHANNEL, "missed") == 0
-        wait_until(lambda: client.call("GATEWAY", "DELIVERED", 0) == 0, "the new hub to have it")
+        for _ in range(behind):
+            assert client.call("PUBLISH", f"{{{CHANNEL}}}other", "x" * 1_000_000) == 0
         heal()
-        with pytest.raises(ConnectionError):
-            missing.read()
+        with pytest.raises(ConnectionError) if behind else contextlib.nullcontext():
+            assert texts(missing, 1) == ["missed"]
         assert quiet.call("PING") == ["pong", ""]
 
 

@@ -19,18 +19,17 @@ def test_messages_reach_subscribers_on_every_node_once_and_in_order(cluster):
         listener.close()
 
 
-def test_nodes_with_no_subscriber_are_spared(cluster):
-    received = lambda: [int(node.info()["total_net_repl_input_bytes"]) for node in cluster.nodes]  # noqa: E731
-    publisher, listening = cluster.replicas(0)[0], cluster.replicas(1)[0]
+def test_nodes_with_no_subscriber_are_spared_unless_they_hold_the_hubs_shard(cluster):
+    received = lambda: {node: int(node.info()["total_net_repl_input_bytes"]) for node in cluster.nodes}  # noqa: E731
+    publisher, listening, channel = cluster.replicas(2)[1], cluster.replicas(1)[0], cluster.channel(hub=0)
     with listening.connect() as listener, cluster.replicas(2)[0].connect() as bystander:
-        listener.call("SUBSCRIBE", "news")
-        bystander.call("SUBSCRIBE", "weather")
+        listener.call("SUBSCRIBE", channel)
+        bystander.call("SUBSCRIBE", f"{{{channel}}}weather")
         before = received()
-        publisher.call("PUBLISH", "news", "x" * 1_000_000)
+        publisher.call("PUBLISH", channel, "x" * 1_000_000)
         assert len(listener.read()[2]) == 1_000_000
-        assert (
-            sum(after - earlier > 1_000_000 for earlier, after in zip(before, received(), strict=True)) == 2
-        )
+        loaded = {node for node, count in received().items() if count - before[node] > 1_000_000}
+        assert loaded == {listening, *cluster.copies(0)}
 
 
 def test_subscriptions_outlast_their_hub(cluster):

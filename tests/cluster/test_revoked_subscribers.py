@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness.network import add_rules, private_network
-from test_message_order import heal, texts
+from test_message_order import heal, is_readable, texts
 from test_revocation import ROOT, connect_as, define
 
 pytestmark = pytest.mark.slow
@@ -57,22 +57,26 @@ def test_messages_that_wait_for_a_comparison_keep_their_place_among_replies(make
 
 
 def test_a_comparison_that_outlasts_its_lease_releases_the_messages_before_it(network, make_cluster, folder):
-    cluster = make_cluster(shards=1, replicas=1, spares=1, node_timeout="60s", evict_after="60s")
+    cluster = make_cluster(shards=2, replicas=1, node_timeout="60s", evict_after="60s")
     define(cluster, folder, "app")
-    node = cluster.replicas()[0]
+    node, channel = cluster.replicas(0)[0], cluster.channel(hub=1)
+    hub = cluster.primary(1)
     others = [other for other in cluster.nodes if other is not node]
-    with connect_as(node, "app") as subscriber, connect_as(node, "app") as app, node.connect() as client:
-        assert subscriber.call("SUBSCRIBE", "news")
+    with connect_as(node, "app") as subscriber, connect_as(node, "app") as app, hub.connect() as client:
+        assert subscriber.call("SUBSCRIBE", channel)
         time.sleep(3.1)  # Its node's lease ends, and so does its renewal.
+        node.pause()
+        assert client.call("PUBLISH", channel, 1) == 0
         for other in others:
             other.pause()
-        assert client.call("PUBLISH", "news", 1) == 1
-        app.send(("PUBLISH", "other", 1))
+        node.resume()
+        app.send(("PUBLISH", f"{{{channel}}}other", 1))
         lease_ends = time.monotonic() + 2.05
         time.sleep(1)
         # No later comparison can end.
         add_rules("output", *(f"tcp dport {other.port + 10000} tcp flags syn drop" for other in others))
         time.sleep(max(0, lease_ends - time.monotonic()))
+        assert not is_readable(subscriber) and not is_readable(app)
         for other in others:
             other.resume()
         assert texts(subscriber, 1) == ["1"] and app.read() == 0

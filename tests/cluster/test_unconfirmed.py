@@ -56,16 +56,21 @@ def test_replies_that_are_off_stay_off_until_reset(make_cluster):
 
 
 def test_messages_wait_for_the_writes_before_them(make_cluster):
-    cluster = make_cluster(**PATIENT)
-    primary, replica = cluster.primary(), cluster.replicas()[0]
+    cluster = make_cluster(**PATIENT | {"shards": 2})
+    primary, replica, key, channel = (
+        cluster.primary(0),
+        cluster.replicas(0)[0],
+        cluster.key(0),
+        cluster.channel(hub=1),
+    )
     with primary.connect() as subscriber, primary.connect() as script, primary.connect() as pipeline:
-        subscriber.call("SUBSCRIBE", "charges")
+        subscriber.call("SUBSCRIBE", channel)
         replica.pause()
-        script.send(("EVAL", CHARGE, 1, "balance"))
+        script.send(("EVAL", CHARGE.replace("charges", channel), 1, key))
         assert unanswered(subscriber)
-        pipeline.send(("SET", "k", 1), ("PUBLISH", "charges", "set"))
+        pipeline.send(("SET", key, 1), ("PUBLISH", channel, "set"))
         assert unanswered(subscriber)
-        assert primary.call("PUBLISH", "charges", "unrelated") == 1
+        assert primary.call("PUBLISH", channel, "unrelated") == 1
         assert subscriber.read()[2] == "unrelated"
         replica.resume()
         assert [subscriber.read()[2], subscriber.read()[2]] == ["1", "set"]
@@ -100,11 +105,11 @@ def test_a_primary_that_is_cut_off_answers_all_that_it_holds_and_sends_clients_a
                 assert written.code == "INDOUBT"
                 cluster.wait_for_heir(0, primary)
                 assert cluster.call("SET", "k", 2) == "OK"
-            if charged.code == "INDOUBT":  # The write may stand, so the subscriber must learn of a gap.
-                with pytest.raises(ConnectionError):
-                    subscriber.read()
-            else:
-                assert subscriber.call("PING") == ["pong", ""]
+            # The subscriber hears of the charge if that stands, and otherwise of nothing.
+            balance = cluster.call("GET", "balance")
+            assert balance is None or (charged.code == "INDOUBT" and subscriber.read()[2] == balance)
+            assert primary.call("PUBLISH", "charges", "end") == 1 and subscriber.read()[2] == "end"
+            cluster.call("DEL", "balance")
         wait_until(lambda: http_status(primary, "/ready") == 200)
         assert "cluster_state:ok" in primary.call("CLUSTER", "INFO")
         # If the primary doubted itself before it read the script, that was held unexecuted.

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import QUORATE, wait_until
+from message_traffic import MessageTraffic
 
 EARLIER = os.environ.get("QUORATE_EARLIER")
 OLD, NEW = (EARLIER, QUORATE) if EARLIER else (QUORATE, QUORATE + "_next")
@@ -112,6 +113,32 @@ def test_a_rack_dies_halfway_through_an_upgrade_and_both_gateways_carry_on(clust
     traffic.wait_served()
     traffic.finish()
     cluster.wait_identical()
+
+
+def test_messages_are_delivered_or_their_subscribers_closed_throughout_an_upgrade(cluster):
+    (present,) = levels(cluster)
+    gateways = [cluster.add_gateway(start=False) for _ in range(2)]
+    for gateway, program in zip(gateways, (OLD, NEW)):
+        gateway.program = program
+        gateway.start()
+    nodes = sorted(cluster.nodes, key=lambda node: node.rack)
+    with MessageTraffic() as traffic:
+        for server in *gateways, nodes[0], nodes[-1]:
+            traffic.subscribe(server)
+            traffic.publish(server)
+        for shard, gateway in enumerate(gateways):
+            traffic.publish(gateway, cluster.key(shard))
+        for node in nodes:
+            traffic.await_messages()
+            install(cluster, node, NEW)
+        wait_until(lambda: min(levels(cluster)) > present, "the level to rise")
+        traffic.await_messages()
+        hub = cluster.primary(0)
+        hub.kill()
+        cluster.wait_for_heir(0, hub)
+        hub.start()
+        traffic.await_messages()
+        traffic.check()
 
 
 def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, traffic):

@@ -42,6 +42,7 @@ Verdict Checks::judge(const Offer& offer) {
                          &Checks::check_withheld_messages,
                          &Checks::check_held_messages,
                          &Checks::check_publishing_order,
+                         &Checks::check_earlier_messages,
                          &Checks::check_membership,
                          &Checks::check_login,
                          &Checks::check_coverage,
@@ -103,6 +104,16 @@ inline Verdict Checks::check_publishing_order(const Offer& offer) {
   if (client.is_behind_refused_write() && offer.has(commands::kPublishes) &&
       !client.is_behind_refusal(offer.request.slot.value_or(kSlotCount))) [[unlikely]]
     return Refuse{Reason::kBehindRefusedWrite};
+  return Run{};
+}
+
+// A script's message is kept by its shard, whose heir could send it before those that only this node has
+// (P3).
+inline Verdict Checks::check_earlier_messages(const Offer& offer) {
+  const HubWaits* const waits = offer.client.hub_waits();
+  if (waits != nullptr && waits->has_messages() && offer.has(commands::kRunsOthers) && offer.is_gated())
+      [[unlikely]]
+    return Wait{Connection::State::kBehindPublish};
   return Run{};
 }
 

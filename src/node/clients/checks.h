@@ -59,7 +59,8 @@ class Checks {
 
   bool is_congested(const Connection& client) const {
     return client.unsent() > (client.authenticated ? kMaxUnsent : kMaxUnsentToStranger) ||
-           (service_.replies.message_bytes() > kMaxHeldMessages && client.has_held_replies());
+           (service_.replies.message_bytes() > kMaxHeldMessages && client.has_held_replies()) ||
+           (client.hub_waits() != nullptr && client.hub_waits()->is_full());
   }
   // For the client's next request, whose stake is known.
   LoginVerdict login_verdict(const Connection& client, Instant now) const;
@@ -90,6 +91,7 @@ class Checks {
   Verdict check_withheld_messages(const Offer& offer);
   Verdict check_held_messages(const Offer& offer);
   Verdict check_publishing_order(const Offer& offer);
+  Verdict check_earlier_messages(const Offer& offer);
   Verdict check_membership(const Offer& offer);
   Verdict check_login(const Offer& offer);
   Verdict check_coverage(const Offer& offer);

@@ -21,6 +21,44 @@ void Connection::on_broken() { dispatcher.on_broken(*this); }
 std::uint64_t Connection::input_end() { return dispatcher.input_end(*this); }
 
 void Connection::let_go(std::size_t size) {
+  if (hub_waits() == nullptr) [[likely]]
+    return pass_on(size);
+  hub_waits()->let_go(size);
+  release_hub_waits();
+}
+
+std::size_t Connection::held_by_replies() const {
+  return unreleased() - (is_withheld() ? extras_or_null->withheld->bytes : 0) -
+         (hub_waits() != nullptr ? hub_waits()->held() : 0);
+}
+
+void Connection::await_hubs(std::size_t size, std::size_t waits, std::size_t message_bytes) {
+  const std::uint64_t number = ++extras().last_hub_wait;
+  if (hub_waits() == nullptr) extras().hub_waits = std::make_unique<HubWaits>(number);
+  hub_waits()->add(held_by_replies() - size, size, waits, message_bytes);
+}
+
+void Connection::settle(std::uint64_t reply, bool succeeded) {
+  hub_waits()->settle(reply, succeeded);
+  release_hub_waits();
+}
+
+void Connection::release_hub_waits() {
+  hub_waits()->release(std::bind_front(&Connection::pass_on, this), [this](std::size_t size) {
+    doubted = true;
+    if (size == 0 || !is_open()) return;
+    const std::size_t at = out().size() - unreleased() + (is_withheld() ? extras().withheld->bytes : 0);
+    const std::string later(out().view().substr(at + size));
+    out().truncate(at);
+    dispatcher.write_refusal(*this, {resp::Reason::kUnconfirmedMessage});
+    const std::size_t error_size = out().size() - at;
+    out().append(later);
+    pass_on(error_size);
+  });
+  if (hub_waits()->empty()) extras().hub_waits.reset();
+}
+
+void Connection::pass_on(std::size_t size) {
   if (size == 0 || !is_open()) return;
   dispatcher.count_output(size);
   if (!is_withheld()) [[likely]]
@@ -42,16 +80,18 @@ void Connection::let_oldest_withheld_go() {
 
 void Connection::take_back(std::span<const serving::Verdict> verdicts) {
   if (!is_open()) return;
-  const std::size_t withheld = is_withheld() ? extras().withheld->bytes : 0;
-  const std::string held(out().view().substr(out().size() - unreleased() + withheld));
+  const std::string held(out().view().substr(out().size() - held_by_replies()));
   out().truncate(out().size() - held.size());
+  const std::size_t start = out().size();
   std::string_view rest = held;
   for (const auto& [size, instead] : verdicts) {
+    const std::size_t at = out().size();
     if (!instead) out().append(rest.substr(0, size));
     if (instead && size != 0) dispatcher.write_refusal(*this, *instead);
+    if (instead && hub_waits() != nullptr) hub_waits()->resize(at - start, size, out().size() - at);
     rest.remove_prefix(size);
   }
-  let_go(unreleased() - withheld);
+  let_go(out().size() - start);
 }
 
 }  // namespace quorate::node

@@ -11,6 +11,7 @@
 #include "commands/session.h"
 #include "net/linger.h"
 #include "net/stream.h"
+#include "node/clients/hub_waits.h"
 #include "node/imports.h"
 #include "node/live/login_guard.h"
 #include "replication/export.h"
@@ -33,6 +34,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     kCongested,           // It has too much output unsent.
     kAwaitingLoginCheck,  // Its next request waits for this node to learn whether its login still stands.
     kBehindMessages,      // Its next request waits until the messages that were held have left.
+    kBehindPublish,       // Its next request may publish with a write, and waits for its earlier PUBLISHes.
     kParked,              // Its next request waits, unexecuted, for the gate.
     kBlocked,             // In a blocking command.
     kDeferred,            // Waiting for a LateAnswer.
@@ -60,6 +62,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::uint64_t awaited_messages = 0;     // As Replies counts them.
     std::uint64_t past_messages_until = 0;  // Its requests before this have waited for those.
     std::unique_ptr<Withheld> withheld;
+    std::unique_ptr<HubWaits> hub_waits;  // Null while no reply waits for a hub.
+    std::uint64_t last_hub_wait = 0;
     // The place in its input of the last request that waited for a check of its login, and when it began to.
     std::optional<std::uint64_t> login_check_position;
     Instant login_check_since;
@@ -79,6 +83,10 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   std::uint64_t input_end() override;
   void let_go(std::size_t size) override;
   void let_oldest_withheld_go();
+  HubWaits* hub_waits() const { return extras_or_null ? extras_or_null->hub_waits.get() : nullptr; }
+  // For the last `size` bytes of its output, before Replies gets them.
+  void await_hubs(std::size_t size, std::size_t waits, std::size_t message_bytes);
+  void settle(std::uint64_t reply, bool succeeded);
   Extras& extras() {
     return *(extras_or_null ? extras_or_null : extras_or_null = std::make_unique<Extras>());
   }
@@ -112,6 +120,11 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
 
   bool has_hung_up() const override { return input_ended(); }
   void take_back(std::span<const serving::Verdict> verdicts) override;
+
+  // Output passes Replies, then any HubWaits, and then a check of the login.
+  std::size_t held_by_replies() const;
+  void release_hub_waits();
+  void pass_on(std::size_t size);
 };
 
 }  // namespace quorate::node

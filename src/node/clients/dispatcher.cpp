@@ -171,7 +171,9 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   client.last_command = request.command;
   client.waiting_since = kNever;
   executing_ = &client;
-  const commands::Outcome outcome = executor_.execute(client, request, out);
+  commands::Outcome outcome = executor_.execute(client, request, out);
+  if (executor_.has_messages()) [[unlikely]]
+    outcome.entries = executor_.route_messages(outcome.entries);
   executing_ = nullptr;
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
@@ -196,11 +198,10 @@ void Dispatcher::execute(const Checks::Offer& offer) {
     client.doubted |=
         (outcome.out_of_memory || outcome.needed_stopped_slot || outcome.undone) && out.size() == mark;
   }
-  if (LateAnswer ready = reply_delay_ ? std::exchange(reply_delay_, {}) : nullptr; ready && !barrier.round) {
-    withhold_reply(client, out.size() - mark, std::move(ready));
-  } else if (out.size() > mark || outcome.wrote) {
+  if (hub_waits_ != 0) [[unlikely]]
+    client.await_hubs(out.size() - mark, std::exchange(hub_waits_, 0), std::exchange(hub_bytes_, 0));
+  if (out.size() > mark || outcome.wrote)
     replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote || need.repeats}, now_);
-  }
   if (outcome.blocked && !client.ending()) client.state = State::kBlocked;
   if (client.closing) [[unlikely]]
     finish(client);

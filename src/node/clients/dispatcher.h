@@ -39,7 +39,7 @@ class Dispatcher {
   FirstWrite& first_write() { return first_write_; }
   Checks& checks() { return checks_; }
 
-  // These four are safe inside the executor.
+  // These are safe inside the executor.
   // Queues a message behind the client's replies.
   void push(Connection& client, std::string_view message);
   // Comes before the push of a classic message, which then waits if the login may have been revoked.
@@ -48,8 +48,11 @@ class Dispatcher {
   void finish(Connection& client);
   // For a handler that has written no reply.
   void defer(Connection& client, LateAnswer answer);
-  // Keeps back the running command's reply until `ready`, which writes nothing, is done.
-  void delay_reply(LateAnswer ready);
+  // Names the running command's reply, which then waits until that ticket has been settled so many more
+  // times.
+  messaging::Ticket ticket();
+  void await_hubs(std::size_t waits, std::size_t message_bytes);
+  void settle(messaging::Ticket ticket, bool succeeded);
 
   // Call it every turn. It goes on with the clients that can, and returns when it is next due.
   Instant resume(Instant now);
@@ -74,7 +77,6 @@ class Dispatcher {
   void refuse(const Checks::Offer& offer, Checks::Refuse verdict);
   void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
-  void withhold_reply(Connection& client, std::size_t size, LateAnswer ready);
   void fail(Connection& client, std::string_view error);
 
   Instant pass_over_waiting();
@@ -107,7 +109,7 @@ class Dispatcher {
   std::array<resp::Request, kBatch> requests_;
   std::array<commands::Prepared, kBatch> prepared_;
   bool timed_with_next_ = false;  // The running request may share a reading of the clock with the next.
-  const Connection* executing_ = nullptr;
+  Connection* executing_ = nullptr;
   const Connection* reading_ = nullptr;    // Whose input is being run,
   std::optional<std::uint64_t> read_end_;  // and where that input ends, once that was asked.
 
@@ -118,7 +120,8 @@ class Dispatcher {
   std::vector<std::uint64_t> withheld_;  // The ids of subscribers whose output waits.
   const Connection* dequeued_ = nullptr;
   Instant next_pass_{};
-  LateAnswer reply_delay_;
+  std::size_t hub_waits_ = 0;  // Of the running command.
+  std::size_t hub_bytes_ = 0;
   std::uint64_t work_done_ = 0;
   FirstWrite first_write_;
   Checks checks_;

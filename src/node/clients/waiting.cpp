@@ -26,17 +26,19 @@ void Dispatcher::defer(Connection& client, LateAnswer answer) {
   wait(client, State::kDeferred);
 }
 
-void Dispatcher::delay_reply(LateAnswer ready) {
-  if (executing_ != nullptr) reply_delay_ = std::move(ready);
+messaging::Ticket Dispatcher::ticket() {
+  if (executing_ == nullptr) return {};
+  return {executing_->id, executing_->extras().last_hub_wait + 1};
 }
 
-void Dispatcher::withhold_reply(Connection& client, std::size_t size, LateAnswer ready) {
-  if (client.has_held_replies() || client.state != State::kRunning) return replies_.pass(client, size);
-  defer(client, [&client, size, ready = std::move(ready)](resp::Writer& reply, Instant now) {
-    const std::optional<Instant> next = ready(reply, now);
-    if (!next) client.let_go(size);
-    return next;
-  });
+void Dispatcher::await_hubs(std::size_t waits, std::size_t message_bytes) {
+  hub_waits_ += waits;
+  hub_bytes_ += message_bytes;
+}
+
+void Dispatcher::settle(messaging::Ticket ticket, bool succeeded) {
+  if (const auto client = clients_.all().find(ticket.client); client != clients_.all().end())
+    client->second->settle(ticket.reply, succeeded);
 }
 
 std::size_t Dispatcher::deferred() const {
@@ -159,6 +161,9 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
       if (client.is_withheld()) return now_ + kAskAboutLoginsEvery;
       return replies_.messages_ended() < client.extras().awaited_messages ? std::optional(kNever)
                                                                           : std::nullopt;
+    case State::kBehindPublish:
+      return client.hub_waits() != nullptr && client.hub_waits()->has_messages() ? std::optional(kNever)
+                                                                                 : std::nullopt;
     case State::kParked:
       return poll_parked(client);
     case State::kDeferred:
@@ -207,7 +212,8 @@ std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
   if (client.is_withheld()) return clients_.drop(client), std::nullopt;
   client.turn_after_writes();
   client.pause_reading(false);
-  if (!client.has_held_replies() && client.unreleased() > 0) client.release(client.unreleased());
+  if (!client.has_held_replies() && client.hub_waits() == nullptr && client.unreleased() > 0)
+    client.release(client.unreleased());
   if (client.unsent() > 0) return kNever;
   if (std::exchange(client.state, State::kLingering) == State::kClosing) client.end_output();
   if (!client.extras().linger.over(client, kPatienceAtClose, now_)) return now_ + net::Linger::kAskEvery;

@@ -11,6 +11,7 @@
 #include "commands/parts.h"
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
+#include "keyspace/message_effects.h"
 #include "node/commands/families.h"
 #include "resp/refusals.h"
 
@@ -75,7 +76,7 @@ void export_entries(Call& call) {
   call.reply.array(source->has_snapshot() ? 3 : 5);
   call.reply.integer(step == Step::kDone ? 1 : 0);
   call.reply.bulk(replica.view()->slots.text());
-  call.reply.bulk(entries);
+  call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(entries) : entries);
   if (source->has_snapshot()) return;
   call.reply.integer(static_cast<std::int64_t>(source->position().tenure.value));
   call.reply.integer(static_cast<std::int64_t>(source->position().offset.value));
@@ -86,7 +87,8 @@ bool well_formed(std::string_view entries) {
   return keyspace::visit_effects(entries, [](Slot, std::string_view, keyspace::EffectCode) {});
 }
 
-void execute(Call& call, std::string_view entries) {
+void execute(Call& call, std::string_view imported) {
+  const std::string entries = keyspace::without_messages(imported);
   QUORATE_CHECK(call.db.apply(entries));
   backup_parts(call).replica.executed(entries);
   call.executor.parts().current.wrote = true;

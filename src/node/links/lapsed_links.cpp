@@ -31,7 +31,7 @@ Instant LapsedLinks::tick(const cluster::Routing& routing, Instant now) {
     // A node that lacks the new secret cannot stay alive.
     if (peer == routing.nodes.end() || peer->failed) {
       for (const LinkId link : links) links_.drop(link);
-    } else if (routing.level >= kSecondProtocolLevel) {
+    } else {
       ask(*peer, std::move(links));
     }
   }

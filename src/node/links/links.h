@@ -22,8 +22,10 @@ namespace quorate::node {
 
 using replication::LinkId;
 
-enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads, kShared, kVouch };
-inline constexpr std::array kPurposeNames = {"replication", "pubsub", "events", "reads", "shared", "vouch"};
+// kBroadcast carries messages at protocol level 2, and kMessages from level 3 on.
+enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads, kShared, kVouch, kMessages };
+inline constexpr std::array kPurposeNames = {"replication", "pubsub", "events", "reads",
+                                             "shared",      "vouch",  "pubsub"};
 
 // Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
 // close.

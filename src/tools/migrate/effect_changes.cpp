@@ -4,7 +4,7 @@
 
 #include "keyspace/hash/field.h"
 #include "keyspace/list/list.h"
-#include "keyspace/session_effects.h"
+#include "keyspace/message_effects.h"
 #include "keyspace/set/set.h"
 #include "keyspace/sorted_set/sorted_set.h"
 #include "keyspace/stream/stream_effects.h"
@@ -142,6 +142,7 @@ class Translator {
 }  // namespace
 
 void report_effects(const Entry& entry, std::uint64_t offset, ChangeListener& listener) {
+  if (is_of_messages(entry)) return;
   std::string_view key;
   for (ByteReader in(entry.effects); in.left() > 0;) {
     const auto byte = in.fixed<EffectCode>();

@@ -36,8 +36,9 @@ class Trial {
     }
     stage.run_to(stage.now());
     for (const Shard& shard : fleet_.shards) {
-      std::size_t left = shard.committed.kept().size();
-      for (Lane lane = 0; lane < messaging::kLanes; ++lane) left += shard.committed.log(lane).bytes();
+      const messaging::Ledger& ledger = fleet_.node(shard.primary).ledger;
+      std::size_t left = ledger.kept().size();
+      for (Lane lane = 0; lane < messaging::kLanes; ++lane) left += ledger.log(lane).bytes();
       if (left != 0)
         throw Violation{"a shard keeps messages for good", std::to_string(shard.record.id.value)};
     }

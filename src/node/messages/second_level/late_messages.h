@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/routing.h"
-#include "node/links/message_frames.h"
+#include "node/messages/second_level/message_frames.h"
 
 namespace quorate::node {
 

@@ -5,8 +5,8 @@
 #include <array>
 #include <bitset>
 
-#include "node/links/message_frames.h"
-#include "node/links/receipts.h"
+#include "node/messages/second_level/message_frames.h"
+#include "node/messages/second_level/receipts.h"
 
 namespace quorate::node {
 

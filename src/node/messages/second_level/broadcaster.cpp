@@ -1,4 +1,4 @@
-#include "node/links/broadcaster.h"
+#include "node/messages/second_level/broadcaster.h"
 
 #include <algorithm>
 
@@ -47,11 +47,13 @@ Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss,
   links_.set_user(Purpose::kBroadcast, *this);
 }
 
+Broadcaster::~Broadcaster() {
+  for (const auto& [hub, uplink] : uplinks_) links_.close(uplink.link);
+}
+
 void Broadcaster::update(const cluster::Routing& routing) {
   const Instant now = os::now();
-  level_ = routing.level;
   late_.update(routing);
-  slot_history_.update(routing);
   const auto led = std::exchange(leads_, late_.own() ? std::optional(late_.own()->shard) : std::nullopt);
   if (led != leads_) {
     for (const auto& [hub, uplink] : uplinks_) sender_.send(uplink.link, messages::Role{leads_});
@@ -83,8 +85,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
       // However often the hub changes, messages leave a former one while the other nodes still listen there.
       if (const auto former = lane.former.find(lane.outlet); former != lane.former.end())
         lane.switch_at = std::min(lane.switch_at, former->second - kListenAtFormerHub / 2);
-      // Nodes of an earlier level listen only at the new hub.
-      if (lane.is_unused() || level_ < kSecondProtocolLevel) lane.switch_at = now;
+      if (lane.is_unused()) lane.switch_at = now;
       if (lane.former.erase(lane.hub = hub) == 0) tell_lane(hub, i, true);
       changing_ = true;
       redial_at_ = {};
@@ -129,7 +130,7 @@ void Broadcaster::note_given_up(Lane& lane, const std::string& channel, LinkId l
 void Broadcaster::tell_of_loss(std::string_view channel, Instant made_at) {
   Lane& lane = lanes_[commands::lane_of(channel)];
   const bool paused = seemed_dead_since_(made_at);
-  if (lane.is_unused() || level_ < kSecondProtocolLevel || (paused && !leads_)) return;
+  if (lane.is_unused() || (paused && !leads_)) return;
   const Instant now = os::now();
   if (paused && lane.outlet.port != 0) lose_outlet(lane, now);
   ++stats_.broadcasts_dropped;
@@ -145,7 +146,7 @@ bool Broadcaster::flushed() {
 
 void Broadcaster::lose_outlet(Lane& lane, Instant now) {
   lane.outlet = {};
-  lane.switch_at = std::min(lane.switch_at, level_ < kSecondProtocolLevel ? now : now + kTimeToListen);
+  lane.switch_at = std::min(lane.switch_at, now + kTimeToListen);
   changing_ = true;
 }
 
@@ -169,8 +170,8 @@ Instant Broadcaster::follow_hubs(Instant now) {
       const Instant quiet_at = until - kListenAtFormerHub / 2;
       const auto uplink = uplinks_.find(node);
       const Instant since = now < quiet_at ? until - kListenAtFormerHub : quiet_at;
-      const bool drained = uplink == uplinks_.end() || level_ < kSecondProtocolLevel ||
-                           receipts_.is_echoed_since(uplink->second.link, since, now);
+      const bool drained =
+          uplink == uplinks_.end() || receipts_.is_echoed_since(uplink->second.link, since, now);
       if (now < until) return due = std::min(due, now < quiet_at ? quiet_at : until), false;
       missed[i] |= !drained;
       tell_lane(node, i, false);
@@ -222,8 +223,7 @@ Broadcaster::Uplink* Broadcaster::uplink_to(const Address& hub) {
 void Broadcaster::tell(Uplink& uplink, std::string_view name, bool pattern, std::size_t subscribers,
                        bool resumed) {
   ++uplink.unanswered;
-  sender_.send(uplink.link, messages::Want{name, pattern, subscribers > 0, subscribers,
-                                           resumed && level_ >= kSecondProtocolLevel});
+  sender_.send(uplink.link, messages::Want{name, pattern, subscribers > 0, subscribers, resumed});
 }
 
 // A hub with no link is told when it gets one.
@@ -239,7 +239,7 @@ void Broadcaster::tell_lane(const Address& hub, std::size_t lane, bool wanted) {
 // drop it. One that was merely slow must not wait, since replies would overtake it and all that follow it.
 bool Broadcaster::admit(Instant made_at) {
   const Instant now = os::now();
-  if (now < made_at + kLongHold || level_ < kSecondProtocolLevel) return true;
+  if (now < made_at + kLongHold) return true;
   if (deposed_at_ >= made_at) return false;
   if (!seemed_dead_since_(made_at)) return true;
   for (Lane& lane : lanes_) {
@@ -252,6 +252,7 @@ void Broadcaster::publish(std::string_view channel, std::string_view message, co
   Lane& lane = lanes_[commands::lane_of(channel)];
   late_.admit(channel, late_.own());
   last_published_ = id.number;
+  published_lanes_ |= messaging::lanes_of(channel, false);
   if (lane.is_unused()) return;
   const Instant now = os::now();
   Unconfirmed fresh{std::string(channel), std::string(message), id, now, late_.own()};
@@ -261,7 +262,6 @@ void Broadcaster::publish(std::string_view channel, std::string_view message, co
     follow_hubs(now);
   }
   send(lane, fresh, now);
-  if (level_ < kSecondProtocolLevel) return;
   lane.unconfirmed_bytes += fresh.bytes();
   lane.unconfirmed.push_back(std::move(fresh));
   if (lane.unconfirmed_bytes > kMaxUnconfirmedBytes) forget_confirmed(lane, now);
@@ -279,9 +279,7 @@ void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
                                    message.from,
                                    id.turn.publisher,
                                    id.turn.number};
-  sender_.send_message(
-      uplink->link, message.channel,
-      encoded(level_ < kSecondProtocolLevel ? messages::Frame(full.message) : messages::Frame(full)));
+  sender_.send_message(uplink->link, message.channel, encoded(messages::Frame(full)));
   message.link = uplink->link;
   message.probe = receipts_.sent(uplink->link);
 }
@@ -355,7 +353,6 @@ std::uint64_t Broadcaster::undelivered(std::uint64_t through) {
 }
 
 std::uint64_t Broadcaster::unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) {
-  if (level_ < kSecondProtocolLevel) return 0;
   const Instant now = os::now();
   const Instant then = mark == 0 ? now : std::min(now, Instant(Duration(mark)));
   bool done = true;
@@ -402,15 +399,12 @@ Instant Broadcaster::tick(Instant now) {
 
 std::size_t Broadcaster::on_link_input(LinkId link, std::string_view bytes) {
   const auto uplink = std::ranges::find(uplinks_, link, [](const auto& entry) { return entry.second.link; });
-  for (std::size_t used = 0;;) {
-    ByteReader in(bytes.substr(used));
-    const std::string_view body = in.raw(in.fixed<std::uint64_t>());
-    if (!in.ok()) return used;
-    used = bytes.size() - in.left();
+  return take_sized(bytes, [&](std::string_view body) {
     const std::optional<messages::Frame> frame = decoded<messages::Frame>(body);
-    if (!frame) continue;  // From a later version.
+    if (!frame) return;  // From a later version.
+    has_heard_of_rise_ |= std::holds_alternative<messages::Risen>(*frame);
     uplink == uplinks_.end() ? take_as_hub(link, *frame, body) : take(uplink->second, *frame);
-  }
+  });
 }
 
 // A sender that is late to hear of a new hub takes its message for delivered, though nobody listens here.
@@ -429,7 +423,6 @@ void Broadcaster::take_as_hub(LinkId link, const messages::Frame& frame, std::st
 
 void Broadcaster::take(Uplink& uplink, const messages::Frame& frame) {
   std::visit(Overloaded{[&](const messages::Noted&) { --uplink.unanswered; },
-                        [&](const messages::Message& message) { take_message(uplink.link, {message}); },
                         [&](const messages::FullMessage& full) { take_message(uplink.link, full); },
                         [&](const messages::Dropped& dropped) { take_dropped(dropped); },
                         [&](const messages::Missed& missed) { miss_(missed.name, missed.pattern); },
@@ -499,8 +492,8 @@ void Broadcaster::on_link_closed(LinkId link) {
   const auto uplink = std::ranges::find(uplinks_, link, [](const auto& entry) { return entry.second.link; });
   if (uplink == uplinks_.end()) return hub_.forget(link);
   const Address hub = uplinks_.extract(uplink).key();
-  // As opposed to ending with its node. A hub of an earlier level echoes no probe.
-  const bool stalled = level_ >= kSecondProtocolLevel && receipts_.is_overdue(link, os::now());
+  // As opposed to ending with its node.
+  const bool stalled = receipts_.is_overdue(link, os::now());
   receipts_.forget(link);
   redial_at_ = std::min(redial_at_, os::now() + kRedialAfter);
   LaneSet missed{};

@@ -1,4 +1,4 @@
-// What a node and a hub say to each other. A node skips a frame that it does not know.
+// What a node and a hub say to each other at protocol level 2. A node skips a frame that it does not know.
 #pragma once
 
 #include <set>
@@ -6,7 +6,7 @@
 
 #include "base/codec.h"
 #include "commands/message.h"
-#include "node/links/links.h"
+#include "node/links/sized_frames.h"
 
 namespace quorate::node::messages {
 
@@ -19,6 +19,7 @@ struct Want {
   QUORATE_FIELDS(name, pattern, wanted, subscribers, resumed)
 };
 struct Noted {};
+// It is sent only inside a FullMessage, and keeps its place among the frames.
 struct Message {
   std::string_view channel;
   std::string_view text;
@@ -26,7 +27,6 @@ struct Message {
   std::uint64_t number = 0;
   QUORATE_FIELDS(channel, text, origin, number)
 };
-// The rest are of protocol level 2.
 struct Primacy {
   ShardId shard;
   Epoch epoch;
@@ -73,17 +73,20 @@ struct Missed {
   bool pattern = false;
   QUORATE_FIELDS(name, pattern)
 };
-using Frame = std::variant<Want, Noted, Message, FullMessage, Probe, Echo, Dropped, Role, Count, Missed>;
+// Level 3 is in force.
+struct Risen {};
+using Frame =
+    std::variant<Want, Noted, Message, FullMessage, Probe, Echo, Dropped, Role, Count, Missed, Risen>;
 
 class Sender {
  public:
   Sender(Links& links, Stats& stats) : links_(links), stats_(stats) {}
 
-  void send(LinkId link, const Frame& frame) { send_encoded(link, encoded(frame)); }
+  void send(LinkId link, const Frame& frame) { send_sized(links_, link, encoded(frame)); }
   void send_message(LinkId link, std::string_view channel, std::string_view frame) {
     if (links_.unsent(link) < kMaxUnsent) {
       dropped_.erase(link);
-      return send_encoded(link, frame);
+      return send_sized(links_, link, frame);
     }
     ++stats_.broadcasts_dropped;
     if (dropped_[link].emplace(channel).second) send(link, Dropped{channel});
@@ -94,12 +97,6 @@ class Sender {
   static constexpr std::size_t kMaxUnsent = commands::kMaxPublishedBytes + (32 << 20);
 
  private:
-  void send_encoded(LinkId link, std::string_view frame) {
-    std::string size;
-    ByteWriter(size).fixed<std::uint64_t>(frame.size());
-    links_.send(link, size, frame);
-  }
-
   Links& links_;
   Stats& stats_;
   std::map<LinkId, std::set<std::string>> dropped_;  // The channels that a full link has been told of.

@@ -1,4 +1,4 @@
-// Carries classic PUBLISH to the nodes that have a subscriber for it, and to no others.
+// At protocol level 2, carries classic PUBLISH to the nodes that have a subscriber for it, and to no others.
 //
 // A few primaries act as hubs, and each lane of channels belongs to one of them. A node tells a channel's hub
 // when it wants that channel, and every hub when it wants a pattern. A message goes to its hub, and from
@@ -9,9 +9,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/routing.h"
-#include "node/links/hub.h"
-#include "node/links/late_messages.h"
-#include "node/links/slot_history.h"
+#include "node/messages/second_level/hub.h"
+#include "node/messages/second_level/late_messages.h"
 
 namespace quorate::node {
 
@@ -24,6 +23,7 @@ class Broadcaster final : LinkUser {
 
   // `miss` hears of a channel or pattern whose messages may have been lost on their way to this node.
   Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss, SeemedDeadSince seemed_dead_since);
+  ~Broadcaster();
 
   void update(const cluster::Routing& routing);
   // Comes before publish(). False if the message must be dropped.
@@ -41,7 +41,8 @@ class Broadcaster final : LinkUser {
   // Whether every hub that can be reached knows all that this node wants.
   bool settled() const;
   const Hub& hub() const { return hub_; }
-  const SlotHistory& slot_history() const { return slot_history_; }
+  commands::Lanes published_lanes() const { return published_lanes_; }
+  bool has_heard_of_rise() const { return has_heard_of_rise_; }
   // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
 
@@ -132,9 +133,9 @@ class Broadcaster final : LinkUser {
   Hub hub_{sender_};
   Receipts receipts_;
   LateMessages late_;
-  SlotHistory slot_history_;
   Address self_;
-  ProtocolLevel level_ = kFirstProtocolLevel;
+  commands::Lanes published_lanes_ = 0;
+  bool has_heard_of_rise_ = false;
   std::array<Lane, commands::kMessageLanes> lanes_;
   std::map<Address, Uplink> uplinks_;
   std::array<Names, 2> wanted_;  // Channels, then patterns.

@@ -1,4 +1,4 @@
-#include "node/links/hub.h"
+#include "node/messages/second_level/hub.h"
 
 #include "base/overloaded.h"
 #include "commands/arguments.h"
@@ -17,7 +17,6 @@ void Hub::take(LinkId from, const messages::Frame& frame, std::string_view bytes
                    if (audience != audiences_[count.pattern].end())
                      audience->second[from] = count.subscribers;
                  },
-                 [&](const messages::Message& message) { forward(from, message.channel, bytes); },
                  [&](const messages::FullMessage& full) { forward(from, full.message.channel, bytes); },
                  [&](const messages::Dropped& dropped) { forward(from, dropped.channel, bytes); },
                  [&](const messages::Probe&) { probes_.emplace_back(from, receipts_.ask(os::now())); },

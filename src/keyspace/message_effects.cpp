@@ -1,0 +1,32 @@
+#include "keyspace/message_effects.h"
+
+namespace quorate::keyspace {
+
+bool apply_message_effect(messaging::Ledger& ledger, Slot slot, ByteReader& in) {
+  const std::optional<messaging::Change> change = decoded<messaging::Change>(in.string());
+  return in.ok() && change && ledger.apply(slot, *change);
+}
+
+void describe_change(Slot slot, const messaging::Change& change, std::string& entries) {
+  EntryWriter out(entries);
+  out.add_keyless(slot, kChangeMessages).string(encoded(change));
+  out.close();
+}
+
+void describe_messages(const messaging::Ledger& ledger, const SlotSet& slots, std::string& entries) {
+  ledger.describe(slots, [&](Slot slot, const auto& change) { describe_change(slot, change, entries); });
+}
+
+void describe_dropped_messages(const messaging::Ledger& ledger, const SlotSet& slots, std::string& entries) {
+  ledger.describe_drop(slots, [&](Slot slot, const auto& change) { describe_change(slot, change, entries); });
+}
+
+std::string without_messages(std::string_view entries) {
+  std::string others;
+  while (const std::optional<Entry> entry = take_entry(entries)) {
+    if (!is_of_messages(*entry)) others += entry->whole;
+  }
+  return others;
+}
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,249 @@
+#include "node/messages/messenger.h"
+
+#include "base/check.h"
+#include "commands/arguments.h"
+#include "keyspace/message_effects.h"
+#include "node/links/sized_frames.h"
+#include "os/clock.h"
+#include "os/entropy.h"
+
+namespace quorate::node {
+namespace {
+
+using commands::Message;
+using messaging::Lane;
+
+// Of the messages that wait at this node for one hub. Two of the largest requests fit.
+constexpr std::size_t kMostBytesWaiting = 2 * commands::kMaxPublishedBytes;
+// Longer than a hub's failover. A gateway's client that has changed shard waits this long, once.
+constexpr Duration kWaitForHubsTaking = 1s;
+
+bool is_classic(const Message& message) { return message.reach == Message::Reach::kCluster; }
+
+}  // namespace
+
+Messenger::Messenger(Parts parts, Broadcaster::SeemedDeadSince seemed_dead_since)
+    : parts_(parts),
+      exchange_(*this, parts.data.store().ledger(), os::entropy()),
+      second_level_(parts.links, parts.executor, parts.stats, std::move(seemed_dead_since)) {
+  parts_.links.set_user(Purpose::kMessages, *this);
+  follow_map(os::now());
+}
+
+// ---- The map and the shard ----
+
+void Messenger::update(const cluster::Routing& routing) {
+  const Instant now = os::now();
+  if (routing.cluster && routing.level >= kThirdProtocolLevel) rise(now);
+  if (routing.cluster && !risen_) second_level_.update(routing);
+  follow_map(now);
+}
+
+void Messenger::rise(Instant now) {
+  if (std::exchange(risen_, true)) return;
+  second_level_.end();
+  exchange_.tell_of_loss(second_level_.take_lost_lanes(), now);
+  follow_map(now);
+}
+
+// While it has no hubs, the Exchange confirms subscriptions at once, and closes them later if they have
+// missed any message.
+void Messenger::follow_map(Instant now) {
+  const cluster::Routing& routing = parts_.service.router.routing();
+  messaging::Exchange::Map map{.down = risen_ && !routing.shards.empty() ? commands::Lanes()
+                                                                         : messaging::kAllLanes};
+  for (Lane lane = 0; risen_ && lane < messaging::kLanes; ++lane) {
+    const cluster::Routing::Shard* const shard = routing.owner(messaging::slot_of_hub(lane));
+    if (shard == nullptr) continue;
+    map.self = routing.nodes[routing.self].address;
+    map.hubs[lane] = {routing.nodes[shard->primary].address, shard->epoch};
+    if (shard->state == cluster::Routing::Shard::State::kDown && !routing.isolated && !routing.too_few_voters)
+      map.down |= 1 << lane;
+  }
+  exchange_.follow_map(map, now);
+}
+
+// A new primary's ledger is whole once its gate has been open.
+void Messenger::follow_shard(Instant now) {
+  const replication::View* const view = risen_ && parts_.replica.leading() ? parts_.replica.view() : nullptr;
+  if ((view != nullptr ? view->epoch : Epoch()) == led_) return;
+  const bool whole = view != nullptr && (led_.value >= view->tenure.value || is_open(kLibrarySlot, false));
+  if (!whole && !led_) return;
+  led_ = whole ? view->epoch : Epoch();
+  using Shard = messaging::Exchange::Shard;
+  exchange_.lead(whole ? Shard{view->shard, view->tenure, view->epoch, view->slots} : Shard(), now);
+}
+
+Instant Messenger::tick(Instant now) {
+  if (second_level_.has_heard_of_rise()) rise(now);
+  if (const commands::Lanes lost = second_level_.take_lost_lanes()) exchange_.tell_of_loss(lost, now);
+  follow_shard(now);
+  const Instant due = std::min(exchange_.tick(now), second_level_.tick(now));
+  return std::exchange(wants_turn_, false) ? now : due;
+}
+
+bool Messenger::flushed() {
+  return broadcaster() != nullptr ? broadcaster()->flushed() : !exchange_.has_own_messages();
+}
+
+// A restore or a migration withholds keys, and messages are none.
+bool Messenger::is_open(Slot slot, bool write) {
+  return parts_.service.gate({.slot = slot, .write = write, .during_restore = true}, os::now()) ==
+         replication::Gate::kOpen;
+}
+
+void Messenger::write(Slot slot, const messaging::Change& change) {
+  QUORATE_CHECK(parts_.data.store().ledger().apply(slot, change));
+  keyspace::describe_change(slot, change, entries_);
+}
+
+// No read of a key has to wait for these entries.
+void Messenger::begin_round(messaging::Round round) {
+  const replication::Barrier barrier =
+      parts_.replica.executed(entries_, entries_.empty() ? replication::Footprint() : replication::Keys());
+  entries_ = {};
+  wants_turn_ = true;
+  parts_.service.replies.hold_messages(barrier, 0,
+                                       std::bind_front(&messaging::Exchange::end_round, &exchange_, round));
+}
+
+// ---- Publishing ----
+
+// A node that waits to join a cluster has no hub yet, but its messages are that cluster's.
+bool Messenger::uses_exchange() const {
+  return risen_ || (!parts_.service.router.routing().cluster && !parts_.settings.join.empty());
+}
+
+bool Messenger::is_backed_up(std::string_view channel) const {
+  return exchange_.bytes_waiting(messaging::lane_of(channel)) > kMostBytesWaiting;
+}
+
+// That of the request's last entry, so that its messages move with its keys or its stored reply.
+std::optional<Slot> Messenger::slot_for_messages(std::string_view entries) const {
+  const SlotSet& served = parts_.data.served();
+  if (entries.empty() || served.empty()) return std::nullopt;
+  Slot slot = served.ranges().front().first;
+  while (const std::optional<Entry> entry = take_entry(entries))
+    slot = served.contains(entry->slot) ? entry->slot : slot;
+  return slot;
+}
+
+std::string_view Messenger::route(std::span<Message> messages, std::string_view entries) {
+  if (!uses_exchange()) return entries;
+  follow_shard(os::now());
+  const std::optional<Slot> slot = led_ ? slot_for_messages(entries) : std::nullopt;
+  for (Message& message : messages | std::views::filter(is_classic)) {
+    if (slot) {
+      message.kept = exchange_.keep(*slot, message.channel, message.text, message.turn);
+    } else {
+      message.ticket = parts_.dispatcher.ticket();
+      parts_.dispatcher.await_hubs(1, message.bytes());
+    }
+  }
+  if (entries_.empty()) return entries;
+  if (entries.starts_with(kGroupOpening))
+    entries =
+        entries.substr(kGroupOpening.size(), entries.size() - kGroupOpening.size() - kGroupClosing.size());
+  routed_ = fmt::format("{}{}{}{}", kGroupOpening, entries, std::exchange(entries_, {}), kGroupClosing);
+  return routed_;
+}
+
+bool Messenger::pass_to_hub(const Message& message, bool may_leave) {
+  const Instant now = os::now();
+  if (message.kept != 0) {
+    may_leave ? exchange_.release_kept(message.kept, message.made_at, now) : exchange_.doubt_kept();
+  } else if (message.ticket.reply != 0) {
+    may_leave
+        ? exchange_.publish(message.channel, message.text, message.turn, message.ticket, message.made_at, now)
+        : settle(message.ticket, false);
+  } else if (risen_) {  // It was made before the level rose.
+    exchange_.tell_of_loss(messaging::lanes_of(message.channel, false), now);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Messenger::settle(messaging::Ticket ticket, bool succeeded) {
+  parts_.stats.broadcasts_dropped += succeeded ? 0 : 1;
+  parts_.dispatcher.settle(ticket, succeeded);
+  wants_turn_ |= parts_.dispatcher.has_waiting();
+}
+
+std::uint64_t Messenger::undelivered(std::uint64_t through) {
+  if (broadcaster() != nullptr) return broadcaster()->undelivered(through);
+  const messaging::Serial mark = std::min(through != 0 ? through : UINT64_MAX, exchange_.mark());
+  return exchange_.awaits_hub(mark, os::now() - kWaitForHubsTaking) ? mark : 0;
+}
+
+std::size_t Messenger::audience_beyond(ShardId shard, std::string_view channel) const {
+  const Broadcaster* const broadcaster = second_level_.broadcaster();
+  return broadcaster != nullptr ? broadcaster->hub().audience_beyond(shard, channel)
+                                : exchange_.audience_beyond(shard, channel);
+}
+
+// ---- Listening ----
+
+// A client expects every message that is published after it has seen its subscription confirmed.
+void Messenger::interest(std::string_view name, bool pattern, std::size_t subscribers) {
+  parts_.dispatcher.await_hubs(exchange_.want(name, pattern, subscribers, parts_.dispatcher.ticket()), 0);
+  if (broadcaster() != nullptr && broadcaster()->set_interest(name, pattern, subscribers) &&
+      subscribers > 0) {
+    parts_.dispatcher.await_hubs(1, 0);
+    second_level_.await_settling([this, ticket = parts_.dispatcher.ticket()] { settle(ticket, true); });
+  }
+}
+
+bool Messenger::hears(std::string_view name, bool pattern, std::string_view channel) const {
+  return exchange_.listener(messaging::lane_of(channel)).is_noted(name, pattern);
+}
+
+bool Messenger::matches(std::string_view pattern, std::string_view channel) const {
+  return commands::glob_match(pattern, channel);
+}
+
+void Messenger::deliver(const messaging::Post& post, messaging::Place place, Instant made_at) {
+  parts_.executor.deliver(post.channel, post.text,
+                          commands::MessageId::at(place, messaging::lane_of(post.channel), post.turn),
+                          made_at);
+}
+
+std::uint64_t Messenger::unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) {
+  if (broadcaster() != nullptr) return broadcaster()->unheard(lanes, epochs, mark);
+  mark = std::min(mark != 0 ? mark : UINT64_MAX, exchange_.mark());
+  return exchange_.catch_up(lanes, mark) ? 0 : mark;
+}
+
+// It also asks the hubs for heartbeats, so that the next answer is later.
+std::optional<commands::Places> Messenger::covered(std::string_view name, bool pattern) {
+  if (!risen_) return std::nullopt;
+  exchange_.catch_up(messaging::lanes_of(name, pattern), exchange_.mark());
+  commands::Places places;
+  for (Lane lane = 0; lane < messaging::kLanes; ++lane)
+    places[lane] = exchange_.listener(lane).covered(name, pattern);
+  return places;
+}
+
+// ---- Links ----
+
+messaging::LinkId Messenger::connect(const Address& node) {
+  return messaging::LinkId(parts_.links.connect(node, Purpose::kMessages).value);
+}
+
+void Messenger::send(messaging::LinkId link, std::string_view frame) {
+  send_sized(parts_.links, LinkId(link.value), frame);
+}
+
+// Only a node that knows level 3 to be in force opens such a link.
+std::size_t Messenger::on_link_input(LinkId link, std::string_view bytes) {
+  const Instant now = os::now();
+  rise(now);
+  return take_sized(
+      bytes, [&](std::string_view frame) { exchange_.received(messaging::LinkId(link.value), frame, now); });
+}
+
+void Messenger::on_link_closed(LinkId link) {
+  exchange_.link_closed(messaging::LinkId(link.value), os::now());
+}
+
+}  // namespace quorate::node
