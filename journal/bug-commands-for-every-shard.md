@@ -35,6 +35,20 @@ A model tester's checked load ran old code 7 times after a `FUNCTION LOAD` had s
 The gateway took the first answer to cover those slots for good. Now every shard of its map must answer for itself.
 
 That costs an `INDOUBT` where a new shard inherits a change that cannot be repeated, such as a `FUNCTION DELETE`, while the command still waits for another shard.
-A gateway that has not yet heard of the new shard when the last answer comes can still miss it. That was not reproduced, and closing it needs an expectation that no slot has left the shard since a given epoch.
+A gateway that has not yet heard of the new shard when the last answer comes could still miss it, which the next section mends.
 
 `test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it` failed without the fix, and the tester's script passes.
+
+## A new shard of which the gateway has not heard
+
+This was known only from reading. It has now been reproduced three ways: by `models/library.pml`, by the simulator's scenario `function_reaches_a_new_shard` (first at seed 34 of `N12_confirm`), and on real nodes.
+There the gateway is paused through a shrink and a growth, and the pushes of the other nodes are dropped. The old program then answered OK and ran the old code in two runs of three. In the third it fetched the map first.
+Two earlier forms of that test passed on the old program, since the new primary's push was already in the gateway's socket.
+
+| Option | Verdict |
+| --- | --- |
+| A second pass in which shards confirm their slots | `DRAFT_N12_SLOTS` fails in four moves. The shards confirm at different times, and a stale shard can hold each slot just while it is not being asked about. It remains the rule at level 2 |
+| Each shard confirms that nothing has changed since its first answer | Rejected by reading. After a failover the command would have to run again, and a load without `REPLACE` or a `FUNCTION DELETE` fails the second time |
+| Each shard confirms the epoch that the gateway knew when the second pass began | Chosen. All slots were then with these shards at that moment. Only the second pass is repeated, which is harmless. A shard's number is never used again, so a shard that has answered keeps the change |
+
+It costs one more small write at each shard. A shard that goes down between the passes makes the answer `INDOUBT`. Scripts need no second pass, since every move brings the ones that its target lacks.

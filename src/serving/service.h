@@ -45,6 +45,8 @@ class Service {
     router.set_cut_off(replica_.out_of_reach(now));
     if (router.cut_off() && !replies.empty()) abandon();
   }
+  // Of the latest record that this node's copy follows.
+  Epoch epoch() const { return replica_.view() != nullptr ? replica_.view()->epoch : Epoch(); }
   // What the loop may sleep through. A follower does not keep clients of its own waiting.
   replication::Rest rest() const {
     return replica_.leading() || pacer.idle() ? replica_.rest() : replication::Rest();

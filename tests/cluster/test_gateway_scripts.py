@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -186,6 +187,31 @@ def test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_i
         for shards in 1, 2:
             cluster.run("reshard", first.address, "--shards", shards, "--yes")
         assert gateway.call("FCALL", "f", 1, keys[1]) == 1
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        assert client.read() == "lib"
+        assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2]
+
+
+def test_a_function_reaches_a_new_shard_of_which_the_gateway_has_not_heard(network, make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=1)
+    gateway, first = cluster.add_gateway(), cluster.primary(0)
+    keys = [cluster.key(0), cluster.key(1)]
+    code = "#!lua name=lib\nredis.register_function('f', function() return {} end) --" + "x" * 1500
+    with gateway.connect(60) as client:
+        assert client.call("FUNCTION", "LOAD", code.format(1)) == "lib"
+        drop_packets(f"tcp dport {first.port} ip length > 1000")
+        client.send(("FUNCTION", "LOAD", "REPLACE", code.format(2)))
+        wait_until(lambda: gateway.call("FCALL", "f", 1, keys[1]) == 2, "the load at the second shard")
+        gateway.pause()
+        pushes = [f"tcp sport {node.port} @ih,0,8 {ord('>')}" for node in cluster.nodes if node is not first]
+        drop_packets(*pushes)
+        for shards in 1, 2:
+            cluster.run("reshard", first.address, "--shards", shards, "--yes")
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        drop_packets(*pushes)
+        wait_until(lambda: first.call("FCALL", "f", 1, keys[0]) == 2, "the load at the first shard")
+        gateway.resume()
+        time.sleep(0.5)
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == "lib"
         assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2]

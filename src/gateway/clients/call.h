@@ -121,6 +121,9 @@ void append_to_transaction(Call& call);
 enum class Cover : std::uint8_t {
   kShards,  // The command is about a shard, so each runs it once.
   kSlots,   // It is about keys, so a shard runs it for each set of slots that it is asked about.
+  // As kShards, for a change that new shards inherit. It ends only once all slots have been seen at one
+  // moment to be with shards that have run it (N12).
+  kShardsAndHeirs,
 };
 // Sends the call to every shard. `combine` runs inside a later run of the same handler.
 void send_to_shards(Call& call, Combine combine, Cover cover = Cover::kShards);

@@ -67,6 +67,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     SlotSet left = SlotSet::all();  // No part has answered for them yet.
     std::vector<std::string> parts;
     std::vector<ShardIndex> shards;  // Beside `parts`.
+    bool confirmed = false;          // The second pass of Cover::kShardsAndHeirs is over.
+    std::uint64_t outdated_map = 0;  // The version of the map that this pass has found to be old.
   };
   // A WAIT or WAITAOF.
   struct Confirming {

@@ -22,14 +22,54 @@ struct Target {
 std::vector<Target> next_targets(const ShardMap& map, FanOut& fan_out, Cover cover) {
   std::vector<Target> targets;
   for (const ShardIndex shard : map.active()) {
-    SlotSet slots = cover == Cover::kShards ? map.slots_of(shard) : map.slots_of(shard) & fan_out.left;
-    if (cover == Cover::kShards && std::ranges::count(fan_out.shards, shard) != 0) {
+    SlotSet slots = cover != Cover::kSlots ? map.slots_of(shard) : map.slots_of(shard) & fan_out.left;
+    if (cover != Cover::kSlots && std::ranges::count(fan_out.shards, shard) != 0) {
       fan_out.left = fan_out.left - slots;
     } else if (!slots.empty()) {
       targets.push_back({shard, std::move(slots)});
     }
   }
   return targets;
+}
+
+bool needs_confirming(const FanOut& fan_out, Cover cover) {
+  return cover == Cover::kShardsAndHeirs && !fan_out.confirmed && !fan_out.parts.empty() &&
+         std::ranges::none_of(fan_out.parts, [](const std::string& part) { return part.starts_with('-'); }) &&
+         !QUORATE_BROKEN("N12_confirm");
+}
+
+// The map may lack a shard that was made from one which had yet to run the command. So each shard of the map
+// confirms, in a write, that it still has the epoch in which it had its slots when this pass began. Below the
+// third protocol level it can confirm only the slots.
+void confirm_owners(Call& call, FanOut& fan_out) {
+  const ShardMap& map = call.parts.map;
+  const std::array<std::string_view, 2> question{
+      "GATEWAY", call.parts.dialler.level >= kThirdProtocolLevel ? "EPOCH" : "CANCEL"};
+  std::vector<Request*> requests;
+  std::vector<std::int64_t> epochs;
+  for (const ShardIndex shard : map.active()) {
+    Request& request = *requests.emplace_back(&call.request(question));
+    request.pinned_shard = shard;
+    request.slots = map.slots_of(shard);
+    request.expectation = {"SLOTS", request.slots.text()};
+    epochs.push_back(map[shard].epoch);
+  }
+  call.send_all(requests, [&fan_out, epochs = std::move(epochs), version = map.version()](
+                              std::span<const std::string> parts, resp::Writer& /*reply*/) {
+    fan_out.confirmed = true;
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      const std::int64_t epoch = parts[i].starts_with(':') ? integer_of(parts[i]) : epochs[i];
+      if (epoch > epochs[i]) fan_out.outdated_map = version;
+      if (epoch != epochs[i] || parts[i] == kShardLostSlots) {
+        QUORATE_PROBE("a gateway finds that a shard has changed since its first pass");
+        fan_out.confirmed = false;
+      } else if (parts[i].starts_with('-') && resp::reason_of(parts[i]) != resp::Reason::kCancelled) {
+        fan_out.parts.push_back(parts[i]);
+      }
+    }
+  });
+  call.run_alone();
+  call.put_off = true;
 }
 
 }  // namespace
@@ -40,10 +80,14 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
   const ShardMap& map = call.parts.map;
   if (!client.fan_out) client.fan_out = std::make_unique<FanOut>();
   FanOut& fan_out = *client.fan_out;
+  const bool confirms = needs_confirming(fan_out, cover);
+  if (confirms) fan_out.left = SlotSet::all();
   std::vector<Target> targets = next_targets(map, fan_out, cover);
   if (targets.empty()) {
-    if (!call.await_map(fan_out.left.empty())) return;
-    if (!fan_out.left.empty()) fan_out.parts.push_back(fmt::format("-{}\r\n", kNoOwner));
+    const bool covered = fan_out.left.empty() && fan_out.outdated_map != map.version();
+    if (!call.await_map(covered)) return;
+    if (confirms && covered) return confirm_owners(call, fan_out);
+    if (!covered) fan_out.parts.push_back(fmt::format("-{}\r\n", kNoOwner));
     combine(fan_out.parts, call.reply);
     return client.fan_out.reset();
   }
@@ -61,7 +105,7 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
                               std::span<const std::string> parts, resp::Writer& /*reply*/) {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       // What a shard did for itself no longer matters once it is gone.
-      const bool gone = cover == Cover::kShards && parts[i].starts_with('-') && map.retired(targets[i].shard);
+      const bool gone = cover != Cover::kSlots && parts[i].starts_with('-') && map.retired(targets[i].shard);
       if (parts[i] == kShardLostSlots || gone) {
         QUORATE_PROBE("a gateway asks again for slots that have moved");
         continue;

@@ -145,7 +145,7 @@ void write_changed(PartReplies parts, resp::Writer& reply) {
   if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
 }
 
-void change_everywhere(Call& call) { send_to_shards(call, write_changed); }
+void change_everywhere(Call& call) { send_to_shards(call, write_changed, Cover::kShardsAndHeirs); }
 
 // Slots that move bring their shard's scripts, so a shard that gets some is flushed again.
 void flush_scripts(Call& call) {

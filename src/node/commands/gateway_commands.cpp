@@ -1,4 +1,4 @@
-// GATEWAY HELLO and GATEWAY MAP. Every user who has logged in may run them, so a gateway needs no rights of
+// GATEWAY HELLO, MAP and EPOCH. Every user who has logged in may run them, so a gateway needs no rights of
 // its own.
 #include <fmt/core.h>
 
@@ -56,8 +56,15 @@ void map(Call& call) {
   call.reply.integer(routing.level);
 }
 
+void epoch(Call& call) {
+  if (!call.session.authenticated) return call.fail(kNotLoggedIn);
+  call.reply.integer(static_cast<std::int64_t>(gateway_parts(call).service.epoch().value));
+}
+
 constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
+    {"gateway|epoch", 2, kGatewayFlags, Group::kConnection, kNoKeys, epoch, "",
+     "For gateways: gives the epoch of this node's shard, which is confirmed if it is tagged as a write."},
     {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH] [LEVEL level]",
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",

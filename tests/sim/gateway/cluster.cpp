@@ -86,6 +86,7 @@ void Cluster::install(Truth& truth, NodeNumber primary) {
   for (NodeNumber copy = shard.id * kCopies; copy < (shard.id + 1) * kCopies; ++copy) {
     if (copy != primary) shard.replicas.push_back(Node::address_of(copy));
   }
+  primary_of(truth).own_epoch = Epoch(shard.epoch);
   primary_of(truth).lead(Tenure(shard.epoch), truth.log, shard.slots);
   announce(shard);
 }
@@ -144,6 +145,7 @@ void Cluster::move_slots(Truth& from, Truth& to, SlotSet slots) {
     for (Truth* const truth : {&from, &to}) {
       truth->shard.epoch = ++last_epoch_;
       truth->busy = false;
+      primary_of(*truth).own_epoch = Epoch(truth->shard.epoch);
       primary_of(*truth).set_slots(truth->shard.slots);
       announce(truth->shard);
     }
@@ -156,6 +158,11 @@ void Cluster::stay_at_second_level() {
 
 void Cluster::wake_waiters_at_once() {
   for (const auto& node : nodes_) node->wakes_at_once = true;
+}
+
+void Cluster::refuse_writes(unsigned shard, Duration length) {
+  bool& refuses = primary_of(shards_[shard]).refuses_writes = true;
+  stage_.after(length, [&refuses] { refuses = false; });
 }
 
 void Cluster::move(unsigned from, unsigned to, const SlotSet& slots) {

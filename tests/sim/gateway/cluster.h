@@ -31,6 +31,7 @@ class Cluster {
   // For scenarios, which choose their own faults.
   void wake_waiters_at_once();
   const SlotSet& slots_of(unsigned shard) const { return shards_[shard].shard.slots; }
+  void refuse_writes(unsigned shard, Duration length);
   // Returns once the target serves the slots.
   void move(unsigned from, unsigned to, const SlotSet& slots);
   // What gateways have sent to the shard's primary on their present links arrives only after this long.

@@ -47,7 +47,12 @@ void whole_map(Call& call) {
   call.reply.integer(static_cast<Node&>(call.executor.host()).level);
 }
 
+void tell_epoch(Call& call) {
+  call.reply.integer(static_cast<std::int64_t>(static_cast<Node&>(call.executor.host()).own_epoch.value));
+}
+
 constexpr commands::Command kCommands[] = {
+    {"gateway|epoch", 2, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, tell_epoch},
     {"gateway|hello", -3, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, hello},
     {"gateway|map", 2, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, whole_map},
 };

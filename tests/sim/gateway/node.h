@@ -55,6 +55,7 @@ class Node final : public commands::Host {
   std::function<void(std::string channel, std::string message, commands::MessageId)>
       carry;                                  // To the other nodes.
   ProtocolLevel level = kThirdProtocolLevel;  // That it tells gateways.
+  Epoch own_epoch;                            // Its shard's, while it leads.
   bool up = true;
   bool refuses_writes = false;
   bool fickle = false;  // It refuses some requests at random.

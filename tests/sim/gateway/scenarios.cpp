@@ -7,7 +7,7 @@
 namespace quorate::sim::gateways {
 namespace {
 
-// Two shards, a third that has no slots yet, and two gateways with the default options.
+// Two shards, a third that has no slots yet, and two gateways.
 class Scene {
  public:
   static constexpr unsigned kUnborn = 2;
@@ -15,10 +15,11 @@ class Scene {
   explicit Scene(Stage& stage)
       : stage(stage), latency_(stage.any_scale(50us, 2ms)), cluster(stage, kUnborn, latency_, 1) {
     for (int i = 0; i < 2; ++i) {
-      gateways_.emplace_back(
-          stage, cluster, latency_,
-          gateway::Options{
-              .seeds = cluster.addresses(), .seed = stage.random(), .unix_millis = 1'800'000'000'000});
+      gateways_.emplace_back(stage, cluster, latency_,
+                             gateway::Options{.seeds = cluster.addresses(),
+                                              .seed = stage.random(),
+                                              .unix_millis = 1'800'000'000'000,
+                                              .doubt_time = 2s});
     }
     cluster.wake_waiters_at_once();
     pass(1s);
@@ -115,12 +116,54 @@ void waiters_are_served_in_order(Scene& scene) {
   }
 }
 
+// The first shard loads the library and is dissolved. Its slots pass through the second, which has yet to
+// load it, to a new shard.
+void function_reaches_a_new_shard(Scene& scene) {
+  const auto version = [](int number) -> std::vector<std::string> {
+    return {"FUNCTION", "LOAD", "REPLACE",
+            fmt::format("#!lua name=lib\nredis.register_function('f', function() return {} end)", number)};
+  };
+  Cluster& cluster = scene.cluster;
+  Application& client = scene.connect();
+  scene.call(client, version(1));
+  const SlotSet slots = cluster.slots_of(0);
+  cluster.delay_requests(1, scene.stage.any_scale(10ms, 150ms));
+  const Operation& load = client.send(version(2));
+  scene.pass(10ms);
+  cluster.move(0, 1, slots);
+  cluster.move(1, Scene::kUnborn, slots);
+  if (scene.await(load).is_error()) throw Violation{"a client got an error", load.reply.text};
+  for (const unsigned shard : {1U, Scene::kUnborn}) {
+    if (cluster.read_at(shard, {"FCALL", "f", "0"}).integer != 2)
+      scene.stage.violate("a shard has kept an old function", std::to_string(shard));
+  }
+}
+
+// It has a session of its own, so only its client's next write can tell the shard that it must not run.
+void write_in_doubt_arrives_late(Scene& scene) {
+  const std::string tag = "{" + scene.key_in(scene.cluster.slots_of(0)) + "}";
+  Application& client = scene.connect();
+  scene.call(client, {"BLPOP", tag + "from", "0.001"});  // This opens the link.
+  scene.call(client, {"RPUSH", tag + "from", "early"});
+  scene.cluster.delay_requests(0, 5s);
+  scene.cluster.refuse_writes(0, 3s);
+  const Operation& early = client.send({"BLMOVE", tag + "from", tag, "LEFT", "RIGHT", "1"});
+  scene.pass(4s);
+  const resp::Reply& later = scene.call(client, {"RPUSH", tag, "later"});
+  scene.pass(2s);
+  if (!early.in_doubt() || later.integer != 1)
+    throw Violation{"the scenario went another way", early.reply.text};
+  if (scene.cluster.read({"LLEN", tag}).integer != 1)
+    scene.stage.violate("a write in doubt ran after a later one", tag);
+}
+
 }  // namespace
 
 Result run_scenarios(std::uint64_t seed, Detail detail) {
   Result result;
-  for (const auto scenario : {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
-                              waiters_are_served_in_order}) {
+  for (const auto scenario :
+       {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
+        waiters_are_served_in_order, function_reaches_a_new_shard, write_in_doubt_arrives_late}) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);
