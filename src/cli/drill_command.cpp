@@ -1,6 +1,7 @@
 // quorate drill, which is a program of its own beside this one.
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "cli/subcommand.h"
@@ -11,7 +12,8 @@ namespace {
 
 int start_drill(std::vector<std::string> words) {
   const std::filesystem::path server = std::filesystem::read_symlink("/proc/self/exe");
-  words.insert(words.begin(), {server.parent_path() / "quorate-drill", "--program", server});
+  if (std::ranges::count(words, "--program") == 0) words.insert(words.begin(), {"--program", server});
+  words.insert(words.begin(), server.parent_path() / "quorate-drill");
   std::vector<char*> argv;
   for (std::string& word : words) argv.push_back(word.data());
   argv.push_back(nullptr);

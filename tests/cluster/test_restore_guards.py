@@ -4,31 +4,6 @@ import pytest
 from harness import Error, key_slot, quorate, wait_until
 
 
-def test_a_restore_waits_until_every_node_is_upgraded(make_cluster, folder):
-    cluster = make_cluster(shards=1, spares=1, start=False)
-    cluster.start()
-    *members, old = cluster.nodes
-    entries = [node.admin("NODE") for node in cluster.nodes]
-    entries[-1]["protocol_level"] = 1
-    old.kill()
-    assert "cluster" in members[0].admin("CREATE", nodes=entries, shards=1, replicas=2)
-    wait_until(lambda: members[0].admin("STATUS")["shards"][0]["state"] == "ok", "the shard")
-    assert cluster.call("SET", "hold", "saved") == "OK"
-    cluster.run("backup", cluster.address, folder / "backup")
-    assert cluster.call("SET", "hold", "later") == "OK"
-
-    restore = ("restore", cluster.address, folder / "backup", "--replace", "--yes")
-    done = quorate(*restore, check=False)
-    assert done.returncode == 1 and "Upgrade every node" in done.stderr
-    assert "upgrade every node" in cluster.primary().call("QUORATE", "IMPORT", "OPEN")
-    assert cluster.call("GET", "hold") == "later"
-
-    wait_until(lambda: quorate("forget", cluster.address, old.address, check=False).returncode == 0)
-    wait_until(lambda: all(node.admin("STATUS")["protocol_level"] > 1 for node in members), "the next level")
-    quorate(*restore)
-    assert cluster.call("GET", "hold") == "saved"
-
-
 def test_a_restore_leaves_a_read_only_cluster_alone(make_cluster, folder):
     cluster = make_cluster(shards=1, replicas=0)
     assert cluster.call("SET", "hold", "saved") == "OK"

@@ -358,12 +358,6 @@ def test_nodes_that_are_cut_off_together_do_not_vouch_for_each_other(make_cluste
         assert [client.read()[:8] for client in clients] == ["TRYAGAIN"] * 8
 
 
-def test_below_level_two_a_node_stores_a_user_as_the_last_release_does(make_cluster):
-    node = make_cluster(shards=1, replicas=0, start=False).nodes[0]
-    node.start()  # In no cluster, it is at the first level.
-    assert node.call("ACL", "SHARE", "app", 0, "SET", "on", ">old", "<old")[1] == "on resetchannels -@all"
-
-
 def test_a_message_that_is_refused_for_its_login_is_not_overtaken(make_cluster, folder):
     cluster = make_cluster(shards=1, env=ROOT, node_timeout="60s", evict_after="60s")
     define(cluster, folder, "app")

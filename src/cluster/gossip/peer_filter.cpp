@@ -39,20 +39,19 @@ void PeerFilter::refuse(const Sender& from, std::string_view why) {
 }
 
 bool PeerFilter::refuse_first_level(const Sender& from) {
-  // Once this node has seen a later level in force, a sender at level 1 is merely behind.
-  const bool unraised = map_.roll().level < kSecondProtocolLevel;
   if (from.highest_level < kSecondProtocolLevel) {
     refuse(from, why_too_old(from.highest_level, kSecondProtocolLevel));
-  } else if (unraised && from.roll != 0 && from.level < kSecondProtocolLevel) {
-    refuse(from,
-           fmt::format("its cluster is at protocol level 1 while it lists a node of release 0.2.0; upgrade "
-                       "each such node to 0.2.1, or quorate forget it{}",
-                       nodes_of_first_level(map_)));
-  } else {
-    return false;
+    return true;
   }
-  if (unraised && map_.formed() && from.cluster == map_.cluster && !map_.barred())
-    learner_.bar(kWhyFirstLevel);
+  // Once this node has seen a later level in force, a sender at level 1 is merely behind.
+  if (from.level >= kSecondProtocolLevel || from.roll == 0 || map_.roll().level >= kSecondProtocolLevel)
+    return false;
+  refuse(from,
+         fmt::format("its cluster is at protocol level 1 while it lists a node of release 0.2.0; upgrade "
+                     "each such node to 0.2.1, or quorate forget it{}",
+                     nodes_of_first_level(map_)));
+  // Unlike a node of 0.2.0, the sender would go on hearing this node, and count on it.
+  if (map_.formed() && from.cluster == map_.cluster && !map_.barred()) learner_.bar(kWhyFirstLevel);
   return true;
 }
 

@@ -18,10 +18,8 @@ inline constexpr std::string_view kWhyTwin =
     "is the copy";
 inline constexpr std::string_view kWhyFirstLevel =
     "other nodes of this cluster run at protocol level 1, which this release does not speak, so this node "
-    "takes "
-    "no part; run release 0.2.1 on it until the cluster is at level 2, or stop every node and start them all "
-    "on "
-    "this release";
+    "takes no part; "
+    "restart it once quorate status there gives level 2, and run release 0.2.1 on it until then";
 
 class LocalMap : public Map {
  public:
