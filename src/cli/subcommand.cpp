@@ -1,5 +1,6 @@
 #include "cli/subcommand.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/version.h"
+#include "os/log.h"
 #include "os/socket.h"
 
 namespace quorate::cli {
@@ -131,6 +133,7 @@ int run(int argc, const char* const* argv) {
 
   try {
     app.parse(argc, argv);
+    const absl::Cleanup flush = os::flush_log;
     if (!app.get_subcommands().empty()) return actions.at(app.get_subcommands().front())();
     fmt::print(stderr, "{}", app.help());
     return 2;

@@ -107,7 +107,8 @@ class Executor {
   // changes nothing and throws std::runtime_error, naming the line.
   void load_users(std::string_view default_password, std::string_view acl_file);
   // The same for users that are made already: see Users::adopt.
-  void adopt_users(const Users& users, std::optional<std::string_view> only = {});
+  // The session that asked for it stays open. That is the running one, unless its command has waited.
+  void adopt_users(const Users& users, std::optional<std::string_view> only = {}, Session* asker = nullptr);
 
   void log_out(std::string_view user);         // Closes the connections that are logged in as this user.
   void log_out_lapsed(std::string_view user);  // Only those whose password it no longer accepts.

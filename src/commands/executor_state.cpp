@@ -47,13 +47,14 @@ replication::Footprint Executor::written_keys() const { return parts_->db.writte
 
 bool Executor::can_make_room() const { return parts_->evictor.has_hope(); }
 
-void Executor::adopt_users(const Users& users, std::optional<std::string_view> only) {
+void Executor::adopt_users(const Users& users, std::optional<std::string_view> only, Session* asker) {
+  if (asker == nullptr) asker = parts_->current.session;
   parts_->users.adopt(users, only);
-  parts_->close_revoked(parts_->current.session);
+  parts_->close_revoked(asker);
   for (Session* session : parts_->sessions) {
     const User& user = *session->user;
     if (!session->authenticated || user.enabled || only.value_or(user.name) != user.name) continue;
-    if (session != parts_->current.session) parts_->host.disconnect(*session);
+    if (session != asker) parts_->host.disconnect(*session);
   }
 }
 

@@ -41,11 +41,9 @@ Loop::Loop(Timer timer)
 
 Loop::~Loop() = default;
 
-void Loop::use_uring() { uring_ = std::make_unique<Uring>(epoll_.get()); }
-
 void Loop::choose_io(Io io) {
   try {
-    if (io != Io::kEpoll) use_uring();
+    if (io != Io::kEpoll) uring_ = std::make_unique<Uring>(epoll_.get());
   } catch (const std::system_error& error) {
     if (io != Io::kAuto) throw;
     os::log_info("Using epoll: {}", error.what());
@@ -67,7 +65,26 @@ void Loop::turn(Instant deadline, Rest rest) {
   if (sleep) arm_timer(deadline);
   if (!uring_) return dispatch(sleep);
   uring_->exchange(sleep);
+  if (uring_->outgrown()) move_reads_to_epoll();
   if (uring_->dispatch()) dispatch(false);
+}
+
+bool Loop::reads_with_uring() const { return uring_ && uring_->reads(); }
+
+// All streams move at once, since the two ways of reading have no order between them.
+void Loop::move_reads_to_epoll() {
+  os::log_info("Reading with epoll from now on, since there are too many connections for io_uring");
+  std::vector<pollfd> closes;
+  for (Stream* const stream : uring_->stop_reading()) {
+    stream->update_watch();
+    if (uring_->undelivered(*stream) == 0 && !stream->paused_) closes.push_back({stream->fd(), POLLRDHUP});
+  }
+  // The order of what came meanwhile is lost. A close goes first, or a consumer that has gone could take a
+  // job.
+  ::poll(closes.data(), closes.size(), 0);
+  for (const pollfd& socket : closes) {
+    if (socket.revents != 0 && watchers_[socket.fd] != nullptr) watchers_[socket.fd]->on_ready(EPOLLIN);
+  }
 }
 
 // io_uring reads nothing until it is entered, so the socket shows its input to poll.

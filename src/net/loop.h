@@ -38,13 +38,13 @@ class Loop final : public os::AsyncWriter {
   explicit Loop(Timer timer = Timer::kLazy);
   ~Loop();
 
-  // Moves streams' bytes with io_uring in place of epoll. Call it on the loop's thread before any stream
-  // opens. Throws std::system_error if the system does not allow it.
-  void use_uring();
+  // Call it on the loop's thread before any stream opens. For Io::kUring, it throws std::system_error if the
+  // system does not allow that.
   void choose_io(Io io);
   // Memory whose mapping keeps the streams' sockets open, even after their descriptors have closed.
   std::array<std::span<std::byte>, 2> socket_holders() const;
-  bool uses_uring() const { return uring_ != nullptr; }
+  // It turns to epoll for its reads, for good, before its streams are too many for io_uring.
+  bool reads_with_uring() const;
 
   // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
   void turn(Instant deadline) { turn(deadline, {}); }
@@ -64,7 +64,7 @@ class Loop final : public os::AsyncWriter {
   std::uint64_t turns() const { return turns_; }
 
   // A file write goes to the kernel with the turn's output, and its end makes a turn return.
-  bool writes_files() const override { return uses_uring(); }
+  bool writes_files() const override { return uring_ != nullptr; }
   void begin_file_write(int fd, std::uint64_t at, std::string_view bytes) override;
   std::optional<int> file_write_result() override;
   void await_file_write() override;
@@ -75,6 +75,7 @@ class Loop final : public os::AsyncWriter {
   void queue_output(Stream& stream);
   void drop_output(Stream& stream);
   void flush();
+  void move_reads_to_epoll();
   void rest_until(Instant until, int socket);
   void arm_timer(Instant deadline);
   void dispatch(bool sleep);

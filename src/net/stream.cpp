@@ -58,7 +58,8 @@ void Stream::fail(int error) {
 void Stream::update_watch() {
   if (!socket_) return;
   const bool reading = !paused_ && !input_ended_;
-  if (!loop_.uring_) return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
+  if (!loop_.reads_with_uring())
+    return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
   loop_.uring_->set_reading(*this, reading);
   congested_ ? loop_.watch(fd(), EPOLLOUT, *this) : loop_.forget(fd());
 }

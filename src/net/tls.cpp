@@ -10,6 +10,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "net/openssl.h"
 #include "os/socket.h"
 
 namespace quorate::net {
@@ -172,6 +173,7 @@ TlsContext::TlsContext(TlsFiles files)
       file_stamps_(stamps_of(files_)),
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   const auto& [certificate, key, authority] = files_;
+  require_openssl(context_ != nullptr, "TLS");
   ERR_clear_error();
   SSL_CTX* const context = context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
@@ -201,13 +203,12 @@ TlsContext::TlsContext(TlsFiles files)
   }
 }
 
-bool TlsContext::reload(bool among_peers) {
-  if (stamps_of(files_) == file_stamps_) return false;
+std::optional<TlsContext> TlsContext::reloaded(bool among_peers) const {
+  if (stamps_of(files_) == file_stamps_) return std::nullopt;
   TlsContext changed(files_);
   if (const std::string why = changed.flaw(among_peers); !why.empty() && flaw(among_peers).empty())
     throw std::runtime_error(files_.certificate + ": " + why);
-  *this = std::move(changed);
-  return true;
+  return changed;
 }
 
 // Clients may trust another authority than this one does, so for them only the dates can be judged.

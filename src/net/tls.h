@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -71,10 +72,9 @@ class TlsContext {
   // The peer's certificate must name `host`, unless that is empty.
   std::unique_ptr<TlsSession> connect(const std::string& host = "") const;
 
-  // Loads the files again if any has changed, and returns whether it did. New sessions then use them.
-  // Throws like the constructor, or if a sound certificate would give way to a flawed one, and keeps what it
-  // had. The next call then tries again.
-  bool reload(bool among_peers = false);
+  // The files' new contents, if any has changed. Throws like the constructor, or if a sound certificate would
+  // give way to a flawed one.
+  std::optional<TlsContext> reloaded(bool among_peers = false) const;
   // Unix seconds at which the first certificate of its chain expires.
   std::int64_t expires_at() const { return expires_at_; }
   std::int64_t valid_from() const { return valid_from_; }

@@ -18,6 +18,7 @@ constexpr unsigned kEntries = 512;
 // the kernel's memory. The ring counts as locked memory on recent kernels, so it is no larger.
 constexpr unsigned kCompletions = 16384;
 constexpr unsigned kBufferCount = 128;
+constexpr std::size_t kMaxReads = kCompletions - 2 * kEntries - kBufferCount;
 constexpr unsigned kBufferBytes = 32 << 10;
 constexpr std::size_t kMaxRequests = 100;  // Of each kind but writes, in one submission.
 constexpr std::size_t kLargestWrite = 1 << 30;
@@ -89,6 +90,21 @@ io_uring_sqe* Uring::next_entry() {
   return entry;
 }
 
+bool Uring::outgrown() const { return reads_in_flight_ >= kMaxReads; }
+
+std::vector<Stream*> Uring::stop_reading() {
+  reads_ = false;
+  for (const Reader& reader : readers_) {
+    if (reader.stream != nullptr) set_reading(*reader.stream, false);
+  }
+  while (reads_in_flight_ > 0) exchange(false);
+  std::vector<Stream*> streams;
+  for (const Reader& reader : readers_) {
+    if (reader.stream != nullptr) streams.push_back(reader.stream);
+  }
+  return streams;
+}
+
 void Uring::set_reading(Stream& stream, bool reading) {
   const int fd = stream.fd();
   if (std::cmp_greater_equal(fd, readers_.size())) readers_.resize(fd + 1);
@@ -97,7 +113,9 @@ void Uring::set_reading(Stream& stream, bool reading) {
   reading ? to_arm_.push_back(fd) : cancel_read(fd);
 }
 
-std::size_t Uring::undelivered(const Stream& stream) const { return readers_[stream.fd()].undelivered; }
+std::size_t Uring::undelivered(const Stream& stream) const {
+  return std::cmp_less(stream.fd(), readers_.size()) ? readers_[stream.fd()].undelivered : 0;
+}
 
 Uring::Reader* Uring::reader_of(const Arrival& arrival) {
   if (kind_of(arrival.tag) != kRead) return nullptr;
@@ -110,6 +128,7 @@ void Uring::cancel_read(int fd) {
 }
 
 void Uring::forget(Stream& stream) {
+  if (std::cmp_greater_equal(stream.fd(), readers_.size())) return;
   cancel_read(stream.fd());
   Reader& reader = readers_[stream.fd()];
   reader = {.generation = reader.generation + 1};
@@ -152,10 +171,11 @@ void Uring::queue_requests() {
     io_uring_prep_cancel64(entry, to_cancel_.back(), 0);
     entry->user_data = make_tag(kCancel, 0);
   }
-  for (std::size_t i = 0; i < kMaxRequests && !to_arm_.empty(); ++i, to_arm_.pop_front()) {
+  for (std::size_t i = 0; i < kMaxRequests && !to_arm_.empty() && !outgrown(); ++i, to_arm_.pop_front()) {
     const int fd = to_arm_.front();
     Reader& reader = readers_[fd];
     if (!reader.wanted || std::exchange(reader.armed, true)) continue;
+    ++reads_in_flight_;
     io_uring_sqe* const entry = next_entry();
     io_uring_prep_recv_multishot(entry, fd, nullptr, 0, 0);
     entry->flags |= IOSQE_BUFFER_SELECT;
@@ -208,6 +228,8 @@ void Uring::collect() {
       writes_.at(index_of(completion->user_data)).result = completion->res;
     } else if (kind_of(completion->user_data) != kCancel) {
       if (kind_of(completion->user_data) == kFile) file_result_ = completion->res;
+      if (kind_of(completion->user_data) == kRead && (completion->flags & IORING_CQE_F_MORE) == 0)
+        --reads_in_flight_;
       arrivals_.push_back({completion->user_data, completion->res, completion->flags});
       if (Reader* reader = reader_of(arrivals_.back())) reader->undelivered += std::max(completion->res, 0);
     }

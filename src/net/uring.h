@@ -32,6 +32,12 @@ class Uring {
 
   std::array<std::span<std::byte>, 2> mappings() const;
 
+  // Each read in flight may post a completion, and no more would fit the ring.
+  bool outgrown() const;
+  // Ends all reads for good, and returns the streams. What has arrived still waits for dispatch().
+  std::vector<Stream*> stop_reading();
+  bool reads() const { return reads_; }
+
   void set_reading(Stream& stream, bool reading);
   // What it has taken from the stream's socket, and not yet begun to hand over.
   std::size_t undelivered(const Stream& stream) const;
@@ -97,6 +103,8 @@ class Uring {
   int epoll_;
   bool epoll_armed_ = false;
   std::vector<Reader> readers_;  // By descriptor.
+  bool reads_ = true;
+  std::size_t reads_in_flight_ = 0;
   std::deque<int> to_arm_;
   std::vector<std::uint64_t> to_cancel_;
   std::vector<Write> writes_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "os/cluster_time.h"
+#include "storage/posix_file_system.h"
 
 namespace quorate::node {
 namespace {
@@ -40,7 +41,18 @@ std::string memory_risk(const Settings& settings) {
   return {};
 }
 
+std::string describe_damage(const std::filesystem::path& folder) {
+  const std::optional<storage::DamagedFiles> files = storage::latest_damaged_files(folder);
+  return files ? fmt::format("found damage: {}. Move or delete {}", files->report, files->folder.string())
+               : "";
+}
+
 }  // namespace
+
+Checkup::Checkup(Health& health, Bus& bus, const std::string& folder, net::Errands& errands)
+    : health_(health),
+      bus_(bus),
+      damage_(cluster::Vitals::kDamaged, folder, describe_damage, health, errands) {}
 
 bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
   if (count > std::exchange(seen_, count)) until_ = now + kRemembered;
@@ -52,7 +64,7 @@ void Checkup::run(const Figures& node, Instant now) {
   check_copy(node, now);
   check_clock(node);
   if (node.copy.status.phase != replication::Status::Phase::kLoading && !node.copy.status.disk_failing)
-    damage_.check(node.settings.dir);
+    damage_.check();
   const std::vector<std::string>& differences = node.router.routing().differing_settings;
   health_.set("settings",
               differences.empty() ? "" : fmt::format("sees that {}", fmt::join(differences, "; ")),

@@ -6,14 +6,14 @@
 #include "base/time.h"
 #include "cluster/state/vitals.h"
 #include "node/bus/bus.h"
-#include "node/damage_alarm.h"
 #include "node/figures.h"
+#include "node/folder_alarm.h"
 
 namespace quorate::node {
 
 class Checkup {
  public:
-  Checkup(Health& health, Bus& bus) : health_(health), bus_(bus) {}
+  Checkup(Health& health, Bus& bus, const std::string& folder, net::Errands& errands);
 
   void run(const Figures& node, Instant now);
 
@@ -36,7 +36,7 @@ class Checkup {
 
   Health& health_;
   Bus& bus_;
-  DamageAlarm damage_{health_};
+  FolderAlarm damage_;
   cluster::Vitals published_;
   Recent out_of_memory_;
   Recent rejected_;

@@ -30,7 +30,6 @@ struct Figures {
   std::string_view io;
   std::uint64_t loop_turns;
   std::optional<std::int64_t> certificate_expiry;  // In Unix seconds.
-  int folder;                                      // Its descriptor.
 
   bool leading;
   const replication::View* view;  // Null for a node that holds no shard.

@@ -17,6 +17,18 @@ constexpr std::size_t kPieceBytes = 256 << 10;
 constexpr std::size_t kMaxQueuedPieces = 16;
 constexpr Duration kRetryAfter = 2s;
 
+std::string describe_backups(const fs::path& folder) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.path().filename().string().starts_with(kPrefix) &&
+        fs::exists(entry.path() / storage::kManifestName))
+      return fmt::format(
+          "holds writes that a recovery overruled, or that older folders lack. Restore, move or delete the "
+          "backup {}",
+          fs::absolute(entry.path()).string());
+  }
+  return {};
+}
+
 }  // namespace
 
 // The dataset does not change meanwhile, since the copy has no role.
@@ -25,6 +37,8 @@ class OverruledStore::Job {
   Job(fs::path path, const replication::Overruled& data, std::function<void()> wake)
       : path_(std::move(path)), cursor_(data.stream.dataset.snapshot(data.slots)), wake_(std::move(wake)) {
     post([this] {
+      if (std::error_code error; fs::exists(path_ / storage::kManifestName, error))
+        return void(ended_ = true);
       fs::create_directory(path_);
       writer_.emplace(path_, "shard-0.entries");
     });
@@ -85,10 +99,12 @@ class OverruledStore::Job {
   os::TaskQueue worker_{"overruled"};  // Last, so that its tasks end first.
 };
 
-OverruledStore::OverruledStore(fs::path folder, Health& health, std::function<void()> wake)
-    : folder_(std::move(folder)), health_(health), wake_(std::move(wake)) {
-  find_backups();
-}
+OverruledStore::OverruledStore(fs::path folder, Health& health, net::Errands& errands,
+                               std::function<void()> wake)
+    : folder_(std::move(folder)),
+      health_(health),
+      wake_(std::move(wake)),
+      backups_("overruled", folder_, describe_backups, health, errands) {}
 
 OverruledStore::~OverruledStore() = default;
 
@@ -98,45 +114,37 @@ bool OverruledStore::step(const replication::Overruled& data, Instant now) {
     const fs::path path =
         folder_ / fmt::format("{}shard-{}-tenure-{}-offset-{}-slots-{}", kPrefix, data.stream.shard->value,
                               data.position.tenure.value, data.position.offset.value, data.slots.size());
-    if (std::error_code error; fs::exists(path / storage::kManifestName, error)) return true;
-    job_ = std::make_unique<Job>(path, data, wake_);
+    try {
+      job_ = std::make_unique<Job>(path, data, wake_);
+    } catch (const std::system_error& error) {
+      fail(fmt::format("starting a thread: {}", error.code().message()), now);
+      return false;
+    }
   }
   job_->step(data);
   if (!job_->ended()) return false;
   const std::string failure = std::exchange(job_, nullptr)->failure();
-  if (failure.empty()) {
-    find_backups();
-  } else {
-    health_.set("overruled",
-                "cannot save data that a recovery overruled, or that older folders lack, and stays idle "
-                "until it can: " +
-                    failure);
-    saved_.reset();
-    retry_at_ = now + kRetryAfter;
+  if (!failure.empty()) {
+    fail(failure, now);
+    return false;
   }
-  return failure.empty();
+  failing_ = false;
+  backups_.expect_files();
+  backups_.check();
+  return true;
+}
+
+void OverruledStore::fail(std::string_view why, Instant now) {
+  failing_ = true;
+  health_.set("overruled",
+              fmt::format("cannot save data that a recovery overruled, or that older folders lack, "
+                          "and stays idle until it can: {}",
+                          why));
+  retry_at_ = now + kRetryAfter;
 }
 
 void OverruledStore::remind() {
-  if (std::error_code error; saved_ && !fs::exists(*saved_, error) && !error) find_backups();
-}
-
-void OverruledStore::find_backups() {
-  saved_.reset();
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_, error)) {
-    if (entry.path().filename().string().starts_with(kPrefix) &&
-        fs::exists(entry.path() / storage::kManifestName, error))
-      saved_ = fs::absolute(entry.path());
-  }
-  health_.set(
-      "overruled",
-      saved_
-          ? fmt::format(
-                "holds writes that a recovery overruled, or that older folders lack. Restore, move or delete "
-                "the backup {}",
-                saved_->string())
-          : "");
+  if (!failing_) backups_.check();
 }
 
 }  // namespace quorate::node

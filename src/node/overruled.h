@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "node/health.h"
+#include "node/folder_alarm.h"
 #include "replication/host.h"
 
 namespace quorate::node {
@@ -16,7 +16,8 @@ namespace quorate::node {
 class OverruledStore {
  public:
   // `wake` asks for another turn, from any thread.
-  OverruledStore(std::filesystem::path folder, Health& health, std::function<void()> wake);
+  OverruledStore(std::filesystem::path folder, Health& health, net::Errands& errands,
+                 std::function<void()> wake);
   ~OverruledStore();
 
   // As Host::set_aside. After a failure it starts again, for as long as it takes.
@@ -27,14 +28,15 @@ class OverruledStore {
  private:
   class Job;
 
-  void find_backups();
+  void fail(std::string_view why, Instant now);
 
   const std::filesystem::path folder_;
   Health& health_;
   const std::function<void()> wake_;
   std::unique_ptr<Job> job_;
   Instant retry_at_{};
-  std::optional<std::filesystem::path> saved_;  // One of those that wait for the operator.
+  bool failing_ = false;
+  FolderAlarm backups_;
 };
 
 }  // namespace quorate::node

@@ -52,11 +52,13 @@ NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
 void run_node(const Settings& settings, const std::string& version) {
   // A closed terminal or a limit on file sizes must not end the node.
   for (const int signal : {SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  os::start_log_thread();
   keyspace::seed_tables(table_secret(settings));
   Server server(settings, version, claim(settings));
   os::log_info("Quorate {}: node {} is listening on {}", version, server.id().hex(), settings.bound().text());
   server.run();
   os::log_info("Stopped");
+  os::flush_log();
   std::_Exit(0);  // Leaves the keyspace to the kernel, which frees it far faster.
 }
 

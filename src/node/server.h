@@ -77,10 +77,12 @@ class Server {
       loop_};
   net::Mailbox<BusNews> news_;
   net::Resolver resolver_;
+  net::Errands in_folder_{loop_, "folder"};
+  net::Errands in_settings_{loop_, "settings"};  // The files that they name, which may be on another disk.
 
   const Folder folder_;
   keyspace::Keyspace data_;
-  OverruledStore overruled_{folder_.path(), health_, [this] { loop_.wake(); }};
+  OverruledStore overruled_{folder_.path(), health_, in_folder_, [this] { loop_.wake(); }};
   std::optional<storage::FolderStore> store_;
   ReplicationHost replication_host_{{replica_, service_, dispatcher_, links_, bus_, overruled_}};
   replication::ShardCopy replica_;
@@ -116,7 +118,7 @@ class Server {
   net::Listener stand_in_listener_;
   http::Site site_{
       {settings_, folder_, executor_, service_, shutdown_, links_, agent_, [this] { return figures(); }}};
-  Checkup checkup_{health_, bus_};
+  Checkup checkup_{health_, bus_, settings_.dir, in_folder_};
 
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
   Instant next_housekeeping_{};

@@ -39,7 +39,6 @@ std::optional<std::int64_t> Trust::expires_at() const {
 }
 
 void Trust::check(Health& health, const Stats& stats, bool in_cluster, Instant now) {
-  if (tls_) reload();
   health.set("certificate", tls_ ? certificate_trouble() : "");
   health.set("links", links_.follow(stats.links_rejected,
                                     "cannot open a link with " + stats.last_link_rejection, now));
@@ -57,12 +56,23 @@ void Trust::check(Health& health, const Stats& stats, bool in_cluster, Instant n
   }
 }
 
-void Trust::reload() try {
-  reload_failure_.clear();
-  if (!tls_->reload(for_links_)) return;
-  os::log_info("Loaded the changed TLS files. The certificate expires on {}", date_of(tls_->expires_at()));
-} catch (const std::runtime_error& error) {
-  reload_failure_ = error.what();
+void Trust::reload(net::Errands& errands, Health& health) {
+  if (!tls_ || std::exchange(reloading_, true)) return;
+  errands.run([tls = *tls_, among_peers = for_links_] { return tls.reloaded(among_peers); },
+              [this, &health](std::future<std::optional<net::TlsContext>> result) {
+                reloading_ = false;
+                reload_failure_.clear();
+                try {
+                  if (std::optional<net::TlsContext> changed = result.get()) {
+                    *tls_ = std::move(*changed);
+                    os::log_info("Loaded the changed TLS files. The certificate expires on {}",
+                                 date_of(tls_->expires_at()));
+                  }
+                } catch (const std::runtime_error& error) {
+                  reload_failure_ = error.what();
+                }
+                health.set("certificate", certificate_trouble());
+              });
 }
 
 std::string Trust::certificate_trouble() const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "net/errands.h"
 #include "net/tls.h"
 #include "node/health.h"
 #include "node/settings/settings.h"
@@ -23,7 +24,8 @@ class Trust {
   // In Unix seconds.
   std::optional<std::int64_t> expires_at() const;
 
-  // Call it about once a second.
+  // Call both about once a second.
+  void reload(net::Errands& errands, Health& health);
   void check(Health& health, const Stats& stats, bool in_cluster, Instant now);
 
  private:
@@ -38,13 +40,13 @@ class Trust {
     std::string description_;
   };
 
-  void reload();
   std::string certificate_trouble() const;
 
   const bool for_clients_;
   const bool for_links_;
   Instant joined_by_;
   std::optional<net::TlsContext> tls_;
+  bool reloading_ = false;
   std::string reload_failure_;
   Episode links_;
   Episode datagrams_;

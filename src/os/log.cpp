@@ -2,20 +2,45 @@
 
 #include <absl/strings/escaping.h>
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
+#include <unistd.h>
 
 #include <array>
+#include <atomic>
+#include <future>
+
+#include "os/worker.h"
 
 namespace quorate::os {
 namespace {
 
-spdlog::logger& logger() {
-  static spdlog::logger instance = [] {
-    spdlog::logger made("quorate", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-    made.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
-    return made;
-  }();
-  return instance;
+constexpr std::size_t kMaxBacklogBytes = 4 << 20;
+constexpr std::size_t kBytesBesideALine = 128;
+constexpr Duration kLongestFlush = 1s;
+
+// It does without stdio, since exit() would wait for a stream that is stuck in a write.
+class StandardError final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    [[maybe_unused]] const auto written = ::write(STDERR_FILENO, line.data(), line.size());
+  }
+  void flush_() override {}
+};
+
+// It is never destroyed, since its thread may be stuck in a write when the process ends.
+struct Log {
+  Log() { lines.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc); }
+
+  spdlog::logger lines{"quorate", std::make_shared<StandardError>()};
+  std::atomic<TaskQueue*> writer = nullptr;
+  std::atomic<std::size_t> backlog_bytes = 0;
+  std::atomic<std::size_t> dropped = 0;
+};
+
+Log& the_log() {
+  static Log* const log = new Log;
+  return *log;
 }
 
 spdlog::level::level_enum translate(LogLevel level) {
@@ -26,9 +51,21 @@ spdlog::level::level_enum translate(LogLevel level) {
 
 }  // namespace
 
-void set_log_level(LogLevel level) { logger().set_level(translate(level)); }
+void start_log_thread() { the_log().writer = new TaskQueue("log"); }
+
+void flush_log() {
+  TaskQueue* const writer = the_log().writer;
+  if (writer == nullptr) return;
+  const auto reached = std::make_shared<std::promise<void>>();
+  writer->post([reached] { reached->set_value(); });
+  reached->get_future().wait_for(kLongestFlush);
+}
+
+void set_log_level(LogLevel level) { the_log().lines.set_level(translate(level)); }
 
 void log_line(LogLevel level, std::string_view message) {
+  Log& log = the_log();
+  if (!log.lines.should_log(translate(level))) return;
   std::string line;
   for (const char byte : message) {
     if (static_cast<unsigned char>(byte) < 0x20 || byte == 0x7f) {
@@ -37,7 +74,15 @@ void log_line(LogLevel level, std::string_view message) {
       line += byte;
     }
   }
-  logger().log(translate(level), "{}", line);
+  TaskQueue* const writer = log.writer;
+  if (writer == nullptr) return log.lines.log(translate(level), "{}", line);
+  if (log.backlog_bytes > kMaxBacklogBytes) return void(++log.dropped);
+  log.backlog_bytes += kBytesBesideALine + line.size();
+  writer->post([&log, level, time = spdlog::log_clock::now(), line = std::move(line)] {
+    log.lines.log(time, {}, translate(level), line);
+    if ((log.backlog_bytes -= kBytesBesideALine + line.size()) == 0 && log.dropped > 0)
+      log.lines.warn("Dropped {} lines, since the log was not being read", log.dropped.exchange(0));
+  });
 }
 
 }  // namespace quorate::os

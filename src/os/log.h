@@ -9,6 +9,12 @@ namespace quorate::os {
 
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
 
+// From now on a thread of its own writes the lines, so that a pipe which nobody reads, or a disk that hangs,
+// stops no other thread. Lines beyond 4 MiB of backlog are dropped, and a later line counts them.
+void start_log_thread();
+// Waits for that thread to write what it has, for a second at most. Call it before the process ends.
+void flush_log();
+
 void set_log_level(LogLevel level);
 // Control characters in `message` are escaped, so that a client's text cannot forge a line.
 void log_line(LogLevel level, std::string_view message);

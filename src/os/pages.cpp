@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <mutex>
 #include <new>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -50,13 +51,20 @@ class Supplier {
   }
 
   void give_back(void* run) {
+    if (!has_thread_) return void(::munmap(run, kHugePageBytes));
     const std::lock_guard lock(mutex_);
     unwanted_.push_back(run);
     changed_.notify_one();
   }
 
  private:
-  Supplier() { std::thread(&Supplier::run, this).detach(); }
+  Supplier() {
+    try {
+      std::thread(&Supplier::run, this).detach();
+    } catch (const std::system_error&) {
+      has_thread_ = false;  // So no huge page is ever ready.
+    }
+  }
 
   static void* pop(std::vector<void*>& runs) {
     void* const last = runs.back();
@@ -87,6 +95,7 @@ class Supplier {
     }
   }
 
+  bool has_thread_ = true;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::size_t ahead_ = 0;

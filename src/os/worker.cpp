@@ -1,7 +1,9 @@
 #include "os/worker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
+#include <csignal>
 #include <utility>
 
 #include "os/clock.h"
@@ -9,6 +11,11 @@
 namespace quorate::os {
 
 void Worker::start(const char* name, std::function<Instant()> step) {
+  // A thread inherits its maker's mask, and a signal is meant for the thread that reads signals.
+  sigset_t all, before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, &before);
+  const absl::Cleanup restore = [&] { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); };
   thread_ = std::thread([this, step = std::move(step)] {
     for (Instant next = step(); wait_until(next);) next = step();
   });

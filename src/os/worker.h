@@ -16,6 +16,8 @@ class Worker {
  public:
   ~Worker() { stop(); }
 
+  // Throws std::system_error if the process may have no more threads. So start it with the process, or do
+  // without it.
   void start(const char* name, std::function<Instant()> step);
   // Safe from any thread, also before start() and after stop().
   void wake() { raise(woken_); }

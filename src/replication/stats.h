@@ -36,7 +36,8 @@ struct Stats {
   bool disk_short = false;   // Of room for its next snapshot.
   bool out_of_disk = false;  // As ShardCopy::out_of_disk.
   std::optional<std::uint64_t>
-      disk_bytes;                        // The most that its log and snapshot could take, if that is known.
+      disk_bytes;  // The most that its log and snapshot could take, if that is known.
+  std::optional<std::uint64_t> disk_free_bytes;
   std::vector<FollowerStats> followers;  // A primary's.
   Counters counters;
 };

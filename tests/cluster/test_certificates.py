@@ -116,7 +116,7 @@ def test_a_certificate_that_peers_refuse_is_named(make_cluster, folder, files, f
     wait_until(
         lambda: re.search(f"TLS: .*({link})", problems(primary, "links")), "the link's fault in status"
     )
-    assert own in node.log() and re.search(link, primary.log())
+    wait_until(lambda: own in node.log() and re.search(link, primary.log()), "both logs' lines")
 
 
 @pytest.mark.parametrize(

@@ -33,7 +33,8 @@ def test_a_client_from_beyond_loopback_needs_a_real_password(network, make_clust
         ):
             assert client.call(*command).code == "DENIED"
         assert client.pipeline([("AUTH", "trips", "t"), ("GET", "k")]) == ["OK", None]
-    assert gateway.call("SET", "k", 1) == "OK" and "demands no password" in gateway.log()
+    assert gateway.call("SET", "k", 1) == "OK"
+    wait_until(lambda: "demands no password" in gateway.log(), "the log's line")
 
     gateway = make_cluster(1, 0, env={"QUORATE_PASSWORD": "secret"}).add_gateway(**exposed)
     with Connection(OUTSIDE, gateway.port) as client:

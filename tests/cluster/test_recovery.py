@@ -94,7 +94,7 @@ def test_overruled_data_stays_until_it_can_be_saved(disaster):
 
     node.start()
     wait_until(lambda: (node.dir / name / "manifest.json").exists(), "the second attempt")
-    assert "cannot save data that a recovery overruled" in node.log()
+    wait_until(lambda: "cannot save data that a recovery overruled" in node.log(), "the log's line")
     cluster.run("restore", witness.address, node.dir / name, "--replace", "--yes")
     assert cluster.call("GET", keys[1]) == "acknowledged"
 

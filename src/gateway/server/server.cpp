@@ -6,6 +6,7 @@
 
 #include "gateway/server/site.h"
 #include "gateway/server/sockets.h"
+#include "net/errands.h"
 #include "net/listener.h"
 #include "os/clock.h"
 #include "os/log.h"
@@ -86,11 +87,12 @@ class Server {
 
   Instant turn() {
     if (signals_seen_ > 0 && !listeners_.empty()) begin_stopping();
+    errands_.finish();
     Instant due = gateway_.turn();
     const Instant now = os::now();
-    if (now >= next_file_check_) reload_files(now);
+    if (now >= next_file_check_) read_files();
     for (net::Listener& listener : listeners_) due = std::min(due, listener.tick(now));
-    return std::min({due, sockets_.tick(now), service_manager_.tick(now)});
+    return std::min({due, next_file_check_, sockets_.tick(now), service_manager_.tick(now)});
   }
 
   void begin_stopping() {
@@ -107,24 +109,44 @@ class Server {
            (listeners_.empty() && gateway_.clients().open() == 0 && !sockets_.finishing());
   }
 
-  void reload_files(Instant now) {
-    next_file_check_ = now + kCheckFilesEvery;
+  // What has changed in the files, and why any of them cannot be used.
+  struct Files {
+    std::optional<net::TlsContext> tls_for_nodes, tls_for_clients;
+    std::optional<std::string> password;
     std::string failure;
-    for (std::optional<net::TlsContext>* tls : {&settings_.tls_for_nodes, &settings_.tls_for_clients}) {
+  };
+
+  static Files changes_in(const Settings& settings) {
+    Files files;
+    const auto attempt = [&](const auto& read) {
       try {
-        if (*tls && (*tls)->reload()) os::log_info("Loaded the changed TLS files");
+        read();
       } catch (const std::runtime_error& error) {
-        failure = error.what();
+        files.failure = error.what();
       }
-    }
-    try {
-      if (!settings_.password_file.empty())
-        gateway_.use_password(os::read_secret_file(settings_.password_file));
-    } catch (const std::runtime_error& error) {
-      failure = error.what();
-    }
-    if (std::exchange(reload_failure_, failure) != failure && !failure.empty())
-      os::log_warning("Cannot use a changed file, and keeps what it had: {}", failure);
+    };
+    if (settings.tls_for_nodes) attempt([&] { files.tls_for_nodes = settings.tls_for_nodes->reloaded(); });
+    if (settings.tls_for_clients)
+      attempt([&] { files.tls_for_clients = settings.tls_for_clients->reloaded(); });
+    if (!settings.password_file.empty())
+      attempt([&] { files.password = os::read_secret_file(settings.password_file); });
+    return files;
+  }
+
+  void read_files() {
+    next_file_check_ = kNever;
+    errands_.run(std::bind_front(changes_in, settings_),
+                 [this](std::future<Files> files) { use(files.get()); });
+  }
+
+  void use(Files files) {
+    next_file_check_ = os::now() + kCheckFilesEvery;
+    if (files.tls_for_nodes || files.tls_for_clients) os::log_info("Loaded the changed TLS files");
+    if (files.tls_for_nodes) *settings_.tls_for_nodes = std::move(*files.tls_for_nodes);
+    if (files.tls_for_clients) *settings_.tls_for_clients = std::move(*files.tls_for_clients);
+    if (files.password) gateway_.use_password(*files.password);
+    if (std::exchange(reload_failure_, files.failure) != files.failure && !files.failure.empty())
+      os::log_warning("Cannot use a changed file, and keeps what it had: {}", files.failure);
   }
 
   Settings settings_;
@@ -134,6 +156,7 @@ class Server {
   Gateway gateway_;
   std::list<net::Listener> listeners_;
   os::ServiceManager service_manager_;
+  net::Errands errands_{loop_, "files"};
   int signals_seen_ = 0;
   Instant next_file_check_{};
   std::string reload_failure_;
@@ -143,6 +166,7 @@ class Server {
 
 void run_server(Settings settings, const commands::Table& table) {
   std::signal(SIGHUP, SIG_IGN);
+  os::start_log_thread();
   Server(std::move(settings), table).run();
 }
 

@@ -3,7 +3,8 @@
 
 #include <algorithm>
 
-#include "node/commands/families.h"
+#include "node/commands/after_errand.h"
+#include "node/live/access_files.h"
 #include "node/live/live_config.h"
 
 namespace quorate::node {
@@ -137,16 +138,19 @@ void resetstat(Call& call) {
 void acl_load(Call& call) {
   const auto& parts = config_parts(call);
   if (parts.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
-  try {
-    parts.live.load_users(parts.settings.password);
-    call.reply.ok();
-  } catch (const std::runtime_error& error) {
-    call.fail(fmt::format("ERR {}. No user was changed", error.what()));
-  }
+  answer_after_errand(call, std::bind_front(read_acl_file, parts.settings),
+                      [&parts, asker = &call.session](resp::Writer& reply, std::future<std::string> text) {
+                        try {
+                          parts.live.load_users(parts.settings.password, text.get(), asker);
+                          reply.ok();
+                        } catch (const std::runtime_error& error) {
+                          reply.error(fmt::format("ERR {}. No user was changed", error.what()));
+                        }
+                      });
 }
 
 constexpr Command kConfigCommands[] = {
-    {"acl|load", 2, kAdmin | kConfidential | kIrrevocable, Group::kServer, kNoKeys, acl_load, "",
+    {"acl|load", 2, kAdmin | kConfidential | kNoMulti, Group::kServer, kNoKeys, acl_load, "",
      "Reads this node's ACL file again, and replaces its users."},
     {"config|get", -3, kAdmin, Group::kServer, kNoKeys, get, "pattern [pattern ...]", "Returns settings."},
     {"config|set", -4, kAdmin | kSecret | kConfidential | kIrrevocable, Group::kServer, kNoKeys, set,

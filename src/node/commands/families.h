@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "commands/call.h"
+#include "net/errands.h"
 #include "node/clients/dispatcher.h"
 #include "os/clock.h"
 
@@ -66,6 +67,7 @@ struct FamilyParts {
     LiveConfig& live;
     Reloader& reloader;
     const replication::ShardCopy& replica;
+    net::Errands& errands;  // For the files of settings.
   } live;
   struct Size {
     const Settings& settings;

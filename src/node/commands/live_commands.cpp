@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "commands/parts.h"
-#include "node/commands/families.h"
+#include "node/commands/after_errand.h"
 #include "node/live/harm.h"
 #include "node/live/reloader.h"
 #include "resp/refusals.h"
@@ -114,8 +114,16 @@ void share(Call& call) try {
 void reload(Call& call) try {
   Reloader& reloader = live_parts(call).reloader;
   if (call.is(2, "read") && call.size() == 3) {
-    const auto [secret, password] = reloader.read();
-    return call.reply.bulks(std::array{secret, password});
+    return answer_after_errand(
+        call, [settings = families_of(call).config.settings] { return AccessFiles(settings); },
+        [&reloader](resp::Writer& reply, std::future<AccessFiles> files) {
+          try {
+            const auto [secret, password] = reloader.read(files.get());
+            reply.bulks(std::array{secret, password});
+          } catch (const std::runtime_error& error) {
+            reply.error(fmt::format("ERR {}", error.what()));
+          }
+        });
   }
   if (call.size() != 4 || !(call.is(2, "use") || call.is(2, "retire"))) return call.fail(kSyntaxError);
   call.is(2, "use") ? reloader.use(call[3]) : reloader.retire(call[3]);

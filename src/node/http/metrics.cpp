@@ -3,7 +3,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -153,9 +152,8 @@ void add_copy(Exposition& out, const Figures& node) {
           {{"saved", copy.counters.snapshots}, {"failed", copy.counters.snapshot_failures}});
   out.add("vote_syncs_total", "Syncs of the vote table.", "outcome",
           {{"saved", node.stats.bus.table_syncs}, {"failed", node.stats.bus.table_failures}});
-  if (struct statvfs disk = {}; ::fstatvfs(node.folder, &disk) == 0) {
-    out.add("disk_free_bytes", "Space left on the folder's file system.", disk.f_bavail * disk.f_frsize);
-  }
+  if (copy.disk_free_bytes)
+    out.add("disk_free_bytes", "Space left on the folder's file system.", *copy.disk_free_bytes);
 }
 
 void add_cluster(Exposition& out, const Figures& node) {

@@ -4,6 +4,7 @@
 
 #include "base/login_lease.h"
 #include "commands/keys/digest.h"
+#include "node/live/access_files.h"
 #include "os/log.h"
 #include "os/socket.h"
 #include "os/text_file.h"
@@ -82,7 +83,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
       executor_(executor),
       health_(health),
       settings_changed_(std::move(settings_changed)) {
-  load_users(settings.password);
+  load_users(settings.password, read_acl_file(settings));
   for (const SharedValue& shared : store.values().all()) {
     if (shared.kind == Kind::kSetting) apply(shared);
   }
@@ -149,10 +150,8 @@ LoginVerdict LiveConfig::judge(LoginStake stake, Instant now) {
 
 Instant LiveConfig::logins_trusted_until() const { return store.confirmed_at() + kLoginLease; }
 
-void LiveConfig::load_users(std::string_view password, bool dry_run) {
-  std::string text = settings_.acl_file.empty() ? "" : os::read_text_file(settings_.acl_file);
+void LiveConfig::load_users(std::string_view password, std::string text, commands::Session* asker) {
   commands::Users users = users_in(password, text);
-  if (dry_run) return;
   for (const SharedValue& shared : store.values().all()) {
     if (shared.kind != Kind::kUser || !shared.value) continue;
     try {
@@ -164,7 +163,7 @@ void LiveConfig::load_users(std::string_view password, bool dry_run) {
   }
   acl_text_ = std::move(text);
   settings_.password = std::string(password);
-  executor_.adopt_users(users);
+  executor_.adopt_users(users, std::nullopt, asker);
   health_stale_ = true;
 }
 

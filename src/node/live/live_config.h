@@ -33,8 +33,9 @@ class LiveConfig {
   LoginVerdict judge(LoginStake stake, Instant now);
   Instant logins_trusted_until() const;
 
-  // Reads the ACL file again, and replaces all users. A `dry_run` only checks it.
-  void load_users(std::string_view password, bool dry_run = false);
+  // Replaces all users by those of an ACL file's `text`.
+  void load_users(std::string_view password, std::string text, commands::Session* asker = nullptr);
+  void check_users(std::string_view password, std::string_view text) const { users_in(password, text); }
 
   // It also keeps the copy's digest of the users true.
   Instant tick(const cluster::Routing& routing, replication::ShardCopy& replica, Instant now);

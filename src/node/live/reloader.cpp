@@ -6,7 +6,6 @@
 #include "net/signer.h"
 #include "node/settings/load.h"
 #include "os/log.h"
-#include "os/text_file.h"
 
 namespace quorate::node {
 namespace {
@@ -19,13 +18,9 @@ std::string fingerprint(std::string_view secret, std::string_view text = {}) {
 
 }  // namespace
 
-Reloader::Fingerprints Reloader::read() {
-  const auto from = [](const std::string& file, const std::string& present) {
-    return file.empty() ? present : os::read_secret_file(file);
-  };
-  Read read{from(settings_.cluster_secret_file, secrets_.front()),
-            from(settings_.password_file, settings_.password)};
-  config_.load_users(read.password, /*dry_run=*/true);
+Reloader::Fingerprints Reloader::read(const AccessFiles& files) {
+  Read read{files.secret.value_or(secrets_.front()), files.password.value_or(settings_.password), files.acl};
+  config_.check_users(read.password, read.acl);
   if (std::ranges::count(secrets_, read.secret) == 0) {
     if (read.secret.size() < kShortestSecret)
       throw std::runtime_error(
@@ -43,7 +38,7 @@ Reloader::Fingerprints Reloader::read() {
 void Reloader::use(std::string_view secret_fingerprint) {
   if (!read_ || fingerprint(read_->secret) != secret_fingerprint)
     throw std::runtime_error("this node has not read that secret");
-  config_.load_users(read_->password);
+  config_.load_users(read_->password, read_->acl);
   std::iter_swap(secrets_.begin(), std::ranges::find(secrets_, read_->secret));
   use_secrets_(secrets_);
   const bool changed = std::exchange(settings_.cluster_secret, secrets_.front()) != secrets_.front();

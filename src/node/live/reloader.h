@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "node/live/access_files.h"
 #include "node/live/live_config.h"
 
 namespace quorate::node {
@@ -28,7 +29,7 @@ class Reloader {
         use_secrets_(std::move(use_secrets)),
         secrets_{settings.cluster_secret} {}
 
-  Fingerprints read();  // Checks the files, and accepts their secret too.
+  Fingerprints read(const AccessFiles& files);  // Checks the files, and accepts their secret too.
   // Signs with that secret, and loads the password and users.
   void use(std::string_view secret_fingerprint);
   void retire(std::string_view secret_fingerprint);  // Accepts no other secret.
@@ -37,6 +38,7 @@ class Reloader {
   struct Read {
     std::string secret;
     std::string password;
+    std::string acl;
   };
 
   Settings& settings_;

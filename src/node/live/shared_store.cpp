@@ -96,9 +96,8 @@ Instant SharedStore::save(Instant now) {
   if (saving_ || saved()) return kNever;
   if (now < save_again_at_) return save_again_at_;
   saving_ = true;
-  if (!saver_) saver_.emplace("shared");
-  saver_->post([this, digest = values_.digest(), users = values_.users_digest(),
-                bytes = stored(SharedFile{values_.all()})] {
+  saver_.post([this, digest = values_.digest(), users = values_.users_digest(),
+               bytes = stored(SharedFile{values_.all()})] {
     try {
       file_.save(bytes);
       outcomes_.post({digest, users});

@@ -97,7 +97,7 @@ class SharedStore final : LinkUser {
   Instant compare_at_{};
   Duration compare_gap_;
   net::Mailbox<Outcome> outcomes_;
-  std::optional<os::TaskQueue> saver_;  // Most nodes never need it.
+  os::TaskQueue saver_{"shared"};
 };
 
 }  // namespace quorate::node
