@@ -65,6 +65,21 @@ bool SlotSet::contains(Slot slot) const {
   return range != ranges_.end() && range->first <= slot;
 }
 
+std::optional<Slot> SlotSet::first_from(Slot slot) const {
+  const auto range = std::ranges::lower_bound(ranges_, slot, {}, &SlotRange::last);
+  return range == ranges_.end() ? std::nullopt : std::optional(std::max(range->first, slot));
+}
+
+SlotSet SlotSet::coarsened(std::size_t most_ranges) const {
+  if (ranges_.size() <= most_ranges) return *this;
+  const SlotSet span(ranges_.front().first, ranges_.back().last);
+  SlotSet gaps = span - *this;
+  std::ranges::stable_sort(gaps.ranges_, std::greater(), [](SlotRange gap) { return gap.last - gap.first; });
+  gaps.ranges_.resize(most_ranges - 1);
+  std::ranges::sort(gaps.ranges_, {}, &SlotRange::first);
+  return span - gaps;
+}
+
 std::string SlotSet::text() const {
   std::string text;
   for (const SlotRange range : ranges_) {

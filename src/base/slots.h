@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,9 @@ class SlotSet {
   bool empty() const { return ranges_.empty(); }
   std::size_t size() const;
   bool contains(Slot slot) const;
+  std::optional<Slot> first_from(Slot slot) const;  // That slot, or else the next.
+  // The smallest superset with no more than this many ranges, which is at least 1.
+  SlotSet coarsened(std::size_t most_ranges) const;
   std::string text() const;  // "0-99,200"
 
   template <typename Visit>

@@ -54,6 +54,7 @@ class Builder {
     const std::uint16_t place = places_[record.shard().value] = routing_.shards.size();
     Routing::Shard shard{
         .id = record.shard(), .epoch = record.epoch, .slots = record.slots, .tenure = record.tenure};
+    shard.had = record.had;
     if (!record.revivals.empty()) shard.recovery = record.revivals.back().tenure;
     shard.primary = shard.contact = index_of(record.primary().node);
     for (const Member& member : record.in_sync) {

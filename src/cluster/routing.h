@@ -2,6 +2,7 @@
 // INFO. Immutable once made, so any thread may read it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -51,6 +52,7 @@ struct Routing {
     bool loading = false;  // One of its copies is reading its disk.
     Tenure tenure;
     Tenure recovery;  // That an operator's latest recovery began, or zero.
+    SlotSet had;      // As in the Record.
 
     // Its contact holds none of its data.
     bool has_stand_in() const { return contact != primary && replicas.empty(); }
@@ -72,6 +74,10 @@ struct Routing {
   std::vector<std::string> differing_settings;
 
   const Shard* owner(Slot slot) const { return owners[slot] == kNoShard ? nullptr : &shards[owners[slot]]; }
+  const Shard* shard(ShardId id) const {
+    const auto found = std::ranges::find(shards, id, &Shard::id);
+    return found == shards.end() ? nullptr : &*found;
+  }
 };
 
 class Map;

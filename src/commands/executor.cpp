@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "commands/expectation.h"
+#include "commands/listing.h"
 #include "commands/once.h"
 #include "commands/parts.h"
 #include "commands/tagged.h"
@@ -297,6 +298,7 @@ void Executor::refused(Session& session, const Prepared& request) {
     session.transaction->rejected = true;
   }
   if (session.blocked) parts_->waiters.remove(session);
+  session.listing.reset();
 }
 
 Session* Executor::next_woken() { return parts_->waiters.next_woken(parts_->now); }

@@ -7,6 +7,7 @@
 #include "commands/executor.h"
 #include "commands/expectation.h"
 #include "commands/session.h"
+#include "resp/refusals.h"
 
 namespace quorate::commands {
 namespace {
@@ -59,7 +60,7 @@ bool Scan::read_options() {
     call_.fail(error);
     return false;
   };
-  const std::string_view command = call_.command.name;
+  const Group group = call_.command.group;
   for (std::size_t i = index_ + 1; i < call_.size(); ++i) {
     const bool has_value = i + 1 < call_.size();
     if (has_value && call_.is(i, "count")) {
@@ -70,14 +71,14 @@ bool Scan::read_options() {
     } else if (has_value && call_.is(i, "match")) {
       pattern_ = call_[++i];
       if (is_costly_glob(pattern_)) return refuse(kCostlyGlob);
-    } else if (has_value && command == "scan" && call_.is(i, "type")) {
+    } else if (has_value && group == Group::kGeneric && call_.is(i, "type")) {
       type_ = type_named(call_[++i]);
       if (!type_) return refuse("ERR unknown type name '" + std::string(call_[i].substr(0, 128)) + "'");
     } else if (call_.is(i, "novalues")) {
-      if (command != "hscan") return refuse("ERR NOVALUES option can only be used in HSCAN");
+      if (group != Group::kHash) return refuse("ERR NOVALUES option can only be used in HSCAN");
       values_ = false;
     } else if (call_.is(i, "noscores")) {
-      if (command != "zscan") return refuse("ERR NOSCORES option can only be used in ZSCAN");
+      if (group != Group::kSortedSet) return refuse("ERR NOSCORES option can only be used in ZSCAN");
       values_ = false;
     } else {
       return refuse(kSyntaxError);
@@ -101,29 +102,38 @@ void Scan::add(std::string_view name, std::string_view value) {
 }
 
 std::optional<ScanCursor> Scan::read_cursor(const SlotSet& slots) const {
-  const auto cursor = ScanCursor::decode(cursor_, slots);
+  const auto cursor = ScanCursor::decode(cursor_, slots, checks_);
   if (!cursor)
     call_.fail("ERR invalid cursor: slots have moved, or it is not this scan's. Start again from 0");
   return cursor;
 }
 
-void Scan::run_on_keys() {
+void Scan::run_on_keys(const Listing* listing) {
   count_ = kKeysByDefault;
   if (!read_options()) return;
   if (cursor_ != 0) count_ = std::max(count_, kFewestKeysLater);
   if (call_.session.gateway && call_.may_block) return run_for_gateway();
-  const std::optional<SlotSet> covered = slots_to_cover(call_, slot_of_pattern(pattern_));
-  if (!covered) return;
-  const SlotSet& slots = *covered;
+  if (listing != nullptr) checks_ = ScanCursor::Checks::kAllSlots;
+  const std::optional<SlotSet> slots =
+      listing != nullptr ? listing->slots : slots_to_cover(call_, slot_of_pattern(pattern_));
+  if (slots) run_on_slots(*slots);
+}
+
+// The page ends before the first of the slots that another shard serves.
+void Scan::run_on_slots(const SlotSet& slots) {
   std::optional<ScanCursor> cursor = read_cursor(slots);
   if (!cursor) return;
+  const SlotSet elsewhere = slots - call_.db.served();
+  const std::optional<Slot> end = elsewhere.first_from(cursor->slot);
+  if (end && end == slots.first_from(cursor->slot)) return call_.fail(text_of(resp::Reason::kScanElsewhere));
   const std::size_t mark = call_.reply.mark();
-  for (const SlotRange range : slots.ranges()) {
+  for (const SlotSet own = slots - elsewhere; const SlotRange range : own.ranges()) {
     if (range.last < cursor->slot) continue;
+    if (end && range.first > *end) break;
     if (range.first > cursor->slot) cursor = {range.first};
-    if (!add_keys_of(*cursor, range.last)) return finish(mark, cursor->encode(slots));
+    if (!add_keys_of(*cursor, range.last)) return finish(mark, cursor->encode(slots, checks_));
   }
-  finish(mark, 0);
+  finish(mark, end ? ScanCursor{*end}.encode(slots, checks_) : 0);
 }
 
 // The cursor covers the whole cluster. The gate has passed only the slot where it goes on, so the page ends

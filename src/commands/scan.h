@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "commands/call.h"
+#include "commands/listing.h"
 #include "commands/scan_cursor.h"
 
 namespace quorate::commands {
@@ -36,8 +37,8 @@ class Scan {
     } while (cursor->position != 0 && (seen_ < count_ || !cursor->can_pause()));
     finish(mark, cursor->position == 0 ? 0 : cursor->encode({}));
   }
-  // The same, for the shard's keys.
-  void run_on_keys();
+  // The same, for the shard's keys, or for those of the listing if that is not null.
+  void run_on_keys(const Listing* listing);
 
   void add(std::string_view name) { accept(name); }
   void add(std::string_view name, std::string_view value);
@@ -49,6 +50,7 @@ class Scan {
   bool read_options();
   bool accept(std::string_view name);
   std::optional<ScanCursor> read_cursor(const SlotSet& slots) const;
+  void run_on_slots(const SlotSet& slots);
   void run_for_gateway();
   bool add_keys_of(ScanCursor& cursor, Slot last);
   void finish(std::size_t mark, std::uint64_t cursor) const;
@@ -56,6 +58,7 @@ class Scan {
   const Call& call_;
   std::size_t index_;
   std::uint64_t cursor_;
+  ScanCursor::Checks checks_ = ScanCursor::Checks::kSlotsAhead;
   std::size_t count_ = 10;
   std::string_view pattern_ = "*";
   std::optional<keyspace::Type> type_;

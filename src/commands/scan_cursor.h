@@ -17,23 +17,29 @@ struct ScanCursor {
   static constexpr int kPositionBits = 22;
   static constexpr int kCheckBits = 17;
 
-  // `slots` are those that the scan covers, if it goes from slot to slot. Those from the cursor's onwards are
-  // part of the check, because keys that leave before the scan gets to them would be missed.
-  std::uint64_t encode(const SlotSet& slots) const {
+  // Which of the scan's slots are part of the check. Those from the cursor's onwards always are, because keys
+  // that leave before the scan gets to them would be missed. The others are too if its pages come from
+  // several nodes, since the node that began it may not have known of them all.
+  enum class Checks : bool { kSlotsAhead, kAllSlots };
+
+  // `slots` are those that the scan covers, if it goes from slot to slot.
+  std::uint64_t encode(const SlotSet& slots, Checks checks = Checks::kSlotsAhead) const {
     if (slot == 0 && position == 0) return 0;
     keyspace::Digest check;
     // The start of a slot is the same everywhere, so a gateway's scan passes between shards that hash apart.
     check.add(position == 0 ? 0 : keyspace::hash_key("cursor"));
     for (const SlotRange range : slots.ranges()) {
+      if (checks == Checks::kAllSlots) check.add(std::uint64_t{range.first} << 16 | range.last);
       if (range.last >= slot) check.add(std::uint64_t{std::max(range.first, slot)} << 16 | range.last);
     }
     return slot | position << kSlotBits | check.value() >> (64 - kCheckBits) << (kSlotBits + kPositionBits);
   }
 
-  static std::optional<ScanCursor> decode(std::uint64_t number, const SlotSet& slots) {
+  static std::optional<ScanCursor> decode(std::uint64_t number, const SlotSet& slots,
+                                          Checks checks = Checks::kSlotsAhead) {
     const ScanCursor cursor{static_cast<Slot>(number % kSlotCount),
                             (number >> kSlotBits) % (1 << kPositionBits)};
-    return cursor.encode(slots) == number ? std::optional(cursor) : std::nullopt;
+    return cursor.encode(slots, checks) == number ? std::optional(cursor) : std::nullopt;
   }
 
   // A table of over 29 million keys has longer positions too. A scan goes on until it reaches a short one.

@@ -17,6 +17,7 @@
 namespace quorate::commands {
 
 struct Blocked;
+struct Listing;
 struct Subscriptions;
 struct Transaction;
 struct User;
@@ -77,6 +78,7 @@ struct Session {
   std::unique_ptr<Blocked> blocked;
   std::unique_ptr<Subscriptions> subscriptions;
   std::unique_ptr<Expectation> expectation;
+  std::unique_ptr<Listing> listing;
 };
 
 // Whether CLIENT SETNAME and SETINFO may take this value.

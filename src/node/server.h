@@ -102,8 +102,8 @@ class Server {
 
   Links links_;
   LapsedLinks lapsed_links_{links_};
-  reads::ReplicaReads replica_reads_{loop_,    links_,      replica_, executor_,
-                                     service_, dispatcher_, live_,    stats_};
+  reads::ReplicaReads replica_reads_{loop_,       links_, replica_,  executor_, service_,
+                                     dispatcher_, live_,  settings_, stats_};
   Messenger messenger_;
   SlotHistory slot_history_;
   Bus bus_;

@@ -168,3 +168,37 @@ def test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding(make_cl
         assert wait_until(lambda: scan_whole(sweeper), "a scan to end") == keys
         cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
         assert wait_until(lambda: scan_whole(sweeper), "a scan to end") == keys
+
+
+def test_clients_that_keep_their_first_map_list_every_key_after_reshardings(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0, spares=1)
+    for n in range(300):
+        assert cluster.call("SET", f"trip:{n}", 1) == "OK"
+    here = Path(__file__).parent
+    scanners = {name: ["node", here / "scanners.js", name] for name in ("ioredis", "node-redis", "glide")}
+    listers = {"redis-rb": ["ruby", here / "scanner.rb"], "phpredis": ["php", here / "scanner.php"]}
+    with contextlib.ExitStack() as stack:
+        first = cluster.primary()
+        programs = {
+            name: stack.enter_context(
+                subprocess.Popen(
+                    [*command, str(first.port)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+                )
+            )
+            for name, command in (scanners | listers).items()
+        }
+        python = stack.enter_context(RedisCluster(first.host, first.port))
+        assert [program.stdout.readline() for program in programs.values()] == ["connected\n"] * len(programs)
+
+        def order(name, word):
+            print(word, file=programs[name].stdin, flush=True)
+            return programs[name].stdout.readline().strip()
+
+        # With two shards, one of the first map's primaries has become a spare.
+        for shards in (3, 4, 2):
+            if shards != 3:
+                cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+            said = {(name, "scan"): order(name, "scan") for name in programs}
+            said |= {(name, "keys"): order(name, "keys") for name in listers}
+            assert said == dict.fromkeys(said, "ok 300"), shards
+            assert len(set(python.scan_iter())) == len(set(python.keys(target_nodes=python.PRIMARIES))) == 300

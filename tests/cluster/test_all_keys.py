@@ -1,5 +1,6 @@
 """A client that asks each primary for all its keys learns when its map is out of date."""
 
+import pytest
 from harness import Error, key_slot, wait_until
 
 
@@ -9,7 +10,7 @@ def answer(client, *command):
 
 
 def test_a_node_that_slots_have_left_sends_each_older_client_back_for_the_map(make_cluster):
-    cluster = make_cluster(shards=1, spares=3)
+    cluster = make_cluster(shards=1, spares=3, scan_moved_slots="no")
     source, replica, _ = cluster.copies()
     keys = [f"trip:{n}" for n in range(50)]
     for key in keys:
@@ -48,8 +49,9 @@ def test_a_client_that_takes_a_replica_or_a_spare_for_a_primary_is_answered_or_s
     assert [spare.call(*command).code for command in commands] == ["CLUSTERDOWN"] * 3
 
 
-def test_a_shard_lists_all_that_a_map_gives_it_while_ranges_arrive(make_cluster):
-    cluster = make_cluster(shards=2)
+@pytest.mark.parametrize("scan_moved_slots", ["yes", "no"])
+def test_a_shard_lists_all_that_a_map_gives_it_while_ranges_arrive(make_cluster, scan_moved_slots):
+    cluster = make_cluster(shards=2, scan_moved_slots=scan_moved_slots)
     target, source = cluster.primary(0), cluster.primary(1)
     slots = {f"trip:{n}": key_slot(f"trip:{n}") for n in range(200)}
     for key in slots:

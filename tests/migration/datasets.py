@@ -166,7 +166,9 @@ def contents_of(leading):
     found = {}
     for server in leading:
         with server.connect() as connection:
-            for key in connection.call("KEYS", "*"):
+            # Inside a transaction, a node lists none of the slots that have left it.
+            (keys,) = connection.pipeline([("MULTI",), ("KEYS", "*"), ("EXEC",)])[2]
+            for key in keys:
                 found[key] = read_key(connection.call, key)
             for library in connection.call("FUNCTION", "LIST", "WITHCODE"):
                 found["library", pairs(library)["library_name"]] = pairs(library)["library_code"]

@@ -104,6 +104,12 @@ void note_move(Change& change, const Move& move, std::string_view step) {
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
 }
 
+void give_up_slots(const Map& map, Record& record, const SlotSet& slots) {
+  constexpr std::size_t kMostRangesHad = 64;  // So that records stay small after any number of moves.
+  if (map.level() >= kThirdProtocolLevel) record.had = (record.had | record.slots).coarsened(kMostRangesHad);
+  record.slots = record.slots - slots;
+}
+
 void abandon_move(Change& change) {
   std::optional<Move>& move = change.record.outgoing;
   if (!move || (move->dropped && !QUORATE_BROKEN("S15_drop_is_final"))) return;
@@ -131,7 +137,7 @@ void step_as_source(const Map& map, Change& change, const WantedChanges& wanted_
     note_move(change, move, "are served by");
     record.outgoing.reset();
   } else if (wanted_changes.drop_move == move.id) {
-    record.slots = record.slots - move.slots;
+    give_up_slots(map, record, move.slots);
     move.dropped = true;
     note_move(change, move, "are given up to");
   } else if (wanted_changes.abandon_move == move.id || target_has_added) {
@@ -294,8 +300,7 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   add_revival(change.record,
               {change.record.tenure, has_data && !rival ? self.idle_data->position : Position(),
                slots_at_stake(map, base)});
-  for (; rival; rival = rival_for_slots(map, change.record))
-    change.record.slots = change.record.slots - rival->slots;
+  for (; rival; rival = rival_for_slots(map, change.record)) give_up_slots(map, change.record, rival->slots);
   return change;
 }
 

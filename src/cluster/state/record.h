@@ -91,6 +91,8 @@ struct Record {
   // While the primary is alone below min-copies: the copies that it dropped last, which may take over (S18).
   std::vector<Member> eligible;
   std::optional<Position> shown;  // With those: no reply has shown the stream beyond this.
+  // From level 3: at least the slots that it had whenever some left. Clients' maps may still give it those.
+  SlotSet had;
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -107,7 +109,7 @@ struct Record {
   }
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived, eligible, shown)
+                 ack_after, outlived, eligible, shown, had)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&

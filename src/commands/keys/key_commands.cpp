@@ -11,6 +11,7 @@
 #include "keyspace/rdb_values.h"
 #include "keyspace/slot_size.h"
 #include "rdb/payload.h"
+#include "resp/refusals.h"
 
 namespace quorate::commands {
 namespace {
@@ -183,10 +184,12 @@ void refine_scan(Executor& /*executor*/, const Session& session, Args args, Need
 }
 
 void scan(Call& call) {
-  if (std::optional<Scan> scan = Scan::start(call, 1)) scan->run_on_keys();
+  const std::unique_ptr<Listing> listing = std::move(call.session.listing);
+  if (std::optional<Scan> scan = Scan::start(call, 1)) scan->run_on_keys(listing.get());
 }
 
 void keys(Call& call) {
+  const std::unique_ptr<Listing> listing = std::move(call.session.listing);
   if (is_costly_glob(call[1])) return call.fail(kCostlyGlob);
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
@@ -198,8 +201,13 @@ void keys(Call& call) {
     ++count;
   };
   const std::optional<Slot> slot = slot_of_pattern(call[1]);
-  const std::optional<SlotSet> slots = slots_to_cover(call, slot);
+  const std::optional<SlotSet> slots = listing ? listing->slots : slots_to_cover(call, slot);
   if (!slots) return;
+  if (listing) {
+    if (!(*slots - call.db.served()).empty()) return call.fail(text_of(resp::Reason::kScanElsewhere));
+    call.reply.raw(listing->keys);
+    count = listing->count;
+  }
   slots->for_each([&](Slot each) {
     for (std::uint64_t cursor = 0; call.db.count(each) != 0 && !call.reply.overflowed();) {
       cursor = call.db.scan_slot(each, cursor, visit);

@@ -151,7 +151,8 @@ LoginVerdict Checks::login_verdict(const Connection& client, Instant now) const 
 
 inline Verdict Checks::check_coverage(const Offer& offer) {
   if (!offer.has(commands::kListsKeys | commands::kFlushes) || !offer.is_gated() ||
-      !lost_slots_.could_mislead(offer.client, offer.request)) [[likely]]
+      !lost_slots_.could_mislead(offer.client, offer.request) ||
+      !executor_.permits(offer.client, offer.request)) [[likely]]
     return Run{};
   offer.client.map_fetched_at = offer.now;
   return Refuse{Reason::kSlotsChanging};

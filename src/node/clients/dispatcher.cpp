@@ -114,7 +114,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
       } else if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
       } else if (!requests_[i].args.empty() && client.may_forward(prepared_[i]) &&
-                 forwards(client, input.substr(consumed))) {
+                 forwards(client, prepared_[i], input.substr(consumed), requests_[i].size)) {
         // The requests stay in the input until the primary has answered them.
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
         consumed += requests_[i].size;
@@ -132,9 +132,14 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
   return consumed;
 }
 
-bool Dispatcher::forwards(Connection& client, std::string_view input) {
-  if (replica_.leading() || checks_.is_congested(client)) return false;
-  LateAnswer answer = forward_reads(client, input, now_);
+bool Dispatcher::forwards(Connection& client, const Prepared& request, std::string_view input,
+                          std::size_t size) {
+  const bool lists = request.command != nullptr && request.command->has(commands::kListsKeys);
+  if ((replica_.leading() && !lists) || checks_.is_congested(client)) return false;
+  LateAnswer answer;
+  if (lists && (client.seat == Connection::Seat::kOrdinary || clients_.may_run(client, &request)))
+    answer = list_keys(client, request, input.substr(0, size), now_);
+  if (!answer && !replica_.leading()) answer = forward_reads(client, input, now_);
   if (!answer) return false;
   defer(client, std::move(answer));
   return true;

@@ -33,6 +33,8 @@ class Dispatcher {
   std::function<void(Instant)> on_backlog;
   // Takes the input of a READONLY client at a replica. Empty unless the primary is to answer its start.
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
+  // Takes one SCAN or KEYS, and its bytes. Empty if it is to run here now.
+  std::function<LateAnswer(Connection&, const commands::Prepared&, std::string_view, Instant)> list_keys;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
@@ -69,7 +71,9 @@ class Dispatcher {
   void read_clocks();
   void prepare(resp::Args args, commands::Prepared& request);
   std::size_t run_requests(Connection& client, std::string_view input);
-  bool forwards(Connection& client, std::string_view input);
+  // `input` starts with the request, which has `size` bytes.
+  bool forwards(Connection& client, const commands::Prepared& request, std::string_view input,
+                std::size_t size);
   // False if the request must be offered again.
   bool run(Connection& client, const commands::Prepared& request);
   void execute(const Checks::Offer& offer);

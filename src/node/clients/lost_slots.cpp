@@ -1,6 +1,6 @@
 #include "node/clients/lost_slots.h"
 
-#include "commands/scan.h"
+#include "commands/listing.h"
 
 namespace quorate::node {
 namespace {
@@ -10,23 +10,30 @@ constexpr Duration kNewsTakes = 2s;
 
 }  // namespace
 
-void LostSlots::update(const replication::View& view, Instant now) {
+void LostSlots::update(const replication::View& view, bool leading, Instant now) {
   if (!(slots_ - view.slots).empty()) in_every_map_at_ = now + kNewsTakes;
   slots_ = view.slots;
+  if (leading) led_ = led_ | view.slots;
   arriving_ = view.incoming && !(view.incoming->slots - view.slots).empty();
+}
+
+// The view and the routing arrive apart, so a range that is leaving may be in either.
+SlotSet LostSlots::of_shard(const replication::View& view, const cluster::Routing& routing) {
+  const cluster::Routing::Shard* const shard = routing.shard(view.shard);
+  const SlotSet viewed = view.incoming ? view.slots | view.incoming->slots : view.slots;
+  return shard != nullptr ? viewed | shard->slots | shard->had : viewed;
 }
 
 // A gateway names the slots that it expects, and a scan's later pages have them in their cursor.
 bool LostSlots::could_mislead(const Connection& client, const commands::Prepared& request) const {
   if ((client.map_fetched_at >= in_every_map_at_ && !arriving_) || client.gateway || client.in_multi ||
-      request.fault != commands::Prepared::Fault::kNone)
+      client.listing || request.fault != commands::Prepared::Fault::kNone)
     return false;
-  const auto beyond_own = [&](std::optional<Slot> only) { return !only || !slots_.contains(*only); };
   const commands::Command& command = *request.command;
-  if (command.has(commands::kPaged))
-    return request.args[1] == "0" && beyond_own(commands::only_slot_of_scan(request.args));
-  if (command.has(commands::kListsKeys)) return beyond_own(commands::slot_of_pattern(request.args[1]));
-  return command.has(commands::kFlushes);
+  if (!command.has(commands::kListsKeys)) return command.has(commands::kFlushes);
+  if (command.has(commands::kPaged) && request.args[1] != "0") return false;
+  const SlotSet wanted = slots_to_list(command, request.args, SlotSet::all());
+  return wanted.size() > 1 || !(wanted - slots_).empty();
 }
 
 }  // namespace quorate::node

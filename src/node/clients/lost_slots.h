@@ -1,9 +1,14 @@
-// A client covers all keys by asking each primary in its map. If slots have left a node since the client
-// fetched that map, it may ask both their old and their new owner at the wrong time, or the new one never.
-// The old owner is the only one that can tell, so it sends the client back for the map. So does the new owner
-// until it serves them, since maps name it once the old one has given them up.
+// A client covers all keys by asking each primary in its map, which may be of any age. Slots may have left a
+// node since, and the client may ask their new owner too early or never. A command with no key can get no
+// MOVED, and the node cannot see the map's age.
+//
+// So SCAN and KEYS list the slots that have left too (see reads::Lister). A flush cannot be passed on, since
+// the new owner would lose writes that came after its own flush. A connection that is older than the loss is
+// sent back for the map instead. So is any connection at the new owner until it serves the slots, since maps
+// name it once the old owner has given them up. SCAN and KEYS get the same while they are not passed on.
 #pragma once
 
+#include "cluster/routing.h"
 #include "node/clients/connection.h"
 #include "replication/control.h"
 
@@ -11,12 +16,20 @@ namespace quorate::node {
 
 class LostSlots {
  public:
-  void update(const replication::View& view, Instant now);
-  // Whether the request begins to cover all keys, for a client that may not know of the latest loss.
+  void update(const replication::View& view, bool leading, Instant now);
+  // The slots that some map may give to the view's shard.
+  static SlotSet of_shard(const replication::View& view, const cluster::Routing& routing);
+  // Those, and the slots of any other shard that this node has led since it started. `view` may be null.
+  SlotSet covered(const replication::View* view, const cluster::Routing& routing) const {
+    return view != nullptr ? led_ | of_shard(*view, routing) : led_;
+  }
+  // Whether the request begins to cover only this shard's keys, for a client that may not know of the latest
+  // loss.
   bool could_mislead(const Connection& client, const commands::Prepared& request) const;
 
  private:
   SlotSet slots_;
+  SlotSet led_;
   bool arriving_ = false;
   Instant in_every_map_at_{};
 };

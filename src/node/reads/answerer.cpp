@@ -1,5 +1,7 @@
 #include "node/reads/answerer.h"
 
+#include "commands/listing.h"
+#include "commands/parts.h"
 #include "node/reads/forwarder.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
@@ -53,26 +55,30 @@ void Answerer::answer(Replica& replica, const Request& request, std::string_view
   replication::Barrier barrier;
   std::string_view rest = input;
   while (next == Next::kSend && !rest.empty()) {
-    next = run_one(rest, barrier, now);
+    next = run_one(request, rest, barrier, now);
     if (replies_.size() >= kMaxBodyBytes || (!rest.empty() && os::now() > began + kTimePerFrame)) break;
   }
-  replica.held.push_back({{input.size() - rest.size(), next}, std::string(replies_.view())});
+  replica.held.push_back(
+      {{input.size() - rest.size(), next, std::exchange(listed_, {})}, std::string(replies_.view())});
   replica.held_bytes += replies_.size();
   replies_.size() > kMaxBodyBytes ? replies_.release() : replies_.truncate(0);
   service_.replies.hold(replica, 1, barrier, {}, now);
 }
 
-Next Answerer::run_one(std::string_view& input, replication::Barrier& barrier, Instant now) {
+Next Answerer::run_one(const Request& head, std::string_view& input, replication::Barrier& barrier,
+                       Instant now) {
   const auto status = resp::RequestParser().parse(input, {}, request_);
   if (status != resp::RequestParser::Status::kComplete || request_.args.empty()) return Next::kRedirect;
   const commands::Prepared request = executor_.prepare(request_.args);
   const commands::Need need = executor_.need(stand_in_, request);
-  if (!is_forwardable(request, need) || dispatcher_.checks().lost_slots().could_mislead(stand_in_, request))
+  if (!is_forwardable(request, need)) return Next::kRedirect;
+  if (!head.listed && dispatcher_.checks().lost_slots().could_mislead(stand_in_, request))
     return Next::kRedirect;
   const serving::Need asked{.slot = need.slot,
                             .write = need.access == commands::Access::kWrite,
                             .reads_lone_write = dispatcher_.checks().reads_lone_write(request, need)};
   if (service_.gate(asked, now) != replication::Gate::kOpen) return Next::kWait;
+  if (head.listed && !take_listing(head, request)) return Next::kWait;
 
   const commands::Outcome outcome = executor_.execute(stand_in_, request, replies_);
   barrier = barrier.joined(copy_.executed(outcome.entries, executor_.footprint(request, outcome)));
@@ -83,6 +89,25 @@ Next Answerer::run_one(std::string_view& input, replication::Barrier& barrier, I
   }
   input.remove_prefix(request_.size);
   return Next::kSend;
+}
+
+bool Answerer::take_listing(const Request& head, const commands::Prepared& request) {
+  const commands::Command& command = *request.command;
+  if (!command.has(commands::kListsKeys)) return false;
+  if (head.covered &&
+      !(LostSlots::of_shard(*copy_.view(), service_.router.routing()) - *head.covered).empty())
+    return false;
+  const SlotSet& served = executor_.parts().db.served();
+  if (command.has(commands::kPaged)) {
+    const std::optional<Slot> next = next_slot_to_list(command, request.args, *head.listed);
+    if (next && !served.contains(*next)) return false;
+    stand_in_.listing = std::make_unique<commands::Listing>(*head.listed);
+    return true;
+  }
+  listed_ = *head.listed & served;
+  if (listed_.empty() && !head.listed->empty()) return false;
+  stand_in_.listing = std::make_unique<commands::Listing>(listed_);
+  return true;
 }
 
 void Answerer::link_closed(LinkId link) {

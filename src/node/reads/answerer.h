@@ -1,5 +1,6 @@
-// A primary's side of READONLY: it runs the reads that its replicas forward. Their replies wait for the same
-// barriers as its own clients' do (S1, N1), which is all that makes them linearizable.
+// A primary's side of READONLY: it runs the reads that its replicas forward, and other nodes' scans. Their
+// replies wait for the same barriers as its own clients' do (S1, N1), which is all that makes them
+// linearizable.
 #pragma once
 
 #include <deque>
@@ -41,7 +42,10 @@ class Answerer {
 
   void answer(Replica& replica, const Request& request, std::string_view input, Instant now);
   // Runs the first request of `input` and removes it, or says why not.
-  Answer::Next run_one(std::string_view& input, replication::Barrier& barrier, Instant now);
+  Answer::Next run_one(const Request& head, std::string_view& input, replication::Barrier& barrier,
+                       Instant now);
+  // Gives the session the head's listing. False if the asker's map and this node's do not agree on it yet.
+  bool take_listing(const Request& head, const commands::Prepared& request);
 
   Links& links_;
   replication::ShardCopy& copy_;
@@ -51,6 +55,7 @@ class Answerer {
   Connection stand_in_;  // The session of each client in turn. It has no socket.
   resp::Request request_;
   resp::Buffer replies_;
+  SlotSet listed_;  // By those replies.
   std::map<LinkId, Replica> replicas_;
 };
 

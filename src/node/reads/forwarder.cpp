@@ -5,7 +5,6 @@ namespace {
 
 using commands::Group;
 
-constexpr Duration kRetryAfter = 5ms;
 constexpr std::size_t kEnoughBytes = 64 << 10;
 constexpr std::string_view kUnanswered = text_of(resp::Reason::kUnansweredByPrimary);
 
@@ -41,6 +40,7 @@ Forwarder::Batch Forwarder::measure(const Connection& client, std::string_view i
     if (status != resp::RequestParser::Status::kComplete || request_.args.empty()) break;
     const commands::Prepared request = executor_.prepare(request_.args);
     if (!belongs_here(client, request)) break;
+    if (size > 0 && request.command->has(commands::kListsKeys)) break;  // The Lister must see it first.
     if (!request.command->has(commands::kWrite) || !request.command->has(commands::kOnReplicas)) continue;
     return size == 0 ? Batch{request_.size, true} : Batch{size};
   }
@@ -59,24 +59,19 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   if (batch.size == 0) return {};
   client.waiting_since = std::min(client.waiting_since, now);
   // The primary takes this node's word for who the client is.
-  if (live_.store.behind(now)) {
-    return [retry_at = now + kRetryAfter](resp::Writer&, Instant later) {
-      return later < retry_at ? std::optional(retry_at) : std::nullopt;
-    };
-  }
+  if (live_.store.behind(now)) return retry_soon(now);
 
   follow_view();
-  if (!link_) link_ = links_.connect(view->primary_address, Purpose::kReads);
   tenure_ = view->tenure;
   // A write is sent only once, so an empty request first finds out whether the link works.
-  const std::size_t size = batch.is_write && !answered_ ? 0 : batch.size;
-  send(links_, link_,
-       Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3, replica_.users()},
-       input.substr(0, size));
+  const std::size_t size = batch.is_write && !line_.has_answered() ? 0 : batch.size;
+  const auto exchange = line_.send(
+      view->primary_address,
+      Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3, replica_.users()},
+      input.substr(0, size));
   ++stats_.reads_forwarded;
   return [&client, size, is_write = batch.is_write && size > 0, give_up, retry_at = now + kRetryAfter,
-          exchange = exchanges_.emplace_back(std::make_shared<Exchange>())](
-             resp::Writer& reply, Instant later) -> std::optional<Instant> {
+          exchange](resp::Writer& reply, Instant later) -> std::optional<Instant> {
     if (is_write && (exchange->lost || (!exchange->answer && later >= give_up))) {
       reply.error(kUnanswered);
       client.extras().answered_input = size;
@@ -84,7 +79,8 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
       return std::nullopt;
     }
     if (!exchange->answer) return later < give_up ? std::optional(give_up) : std::nullopt;
-    const auto [answered, next] = *exchange->answer;
+    const std::uint64_t answered = exchange->answer->answered;
+    const Answer::Next next = exchange->answer->next;
     if (answered == 0 && next == Answer::Next::kWait && later < retry_at) return retry_at;
     if (answered > size) return std::nullopt;
     reply.raw(exchange->replies);
@@ -96,27 +92,7 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
 }
 
 void Forwarder::follow_view() {
-  if (link_ && (replica_.view() == nullptr || replica_.view()->tenure != tenure_)) close();
-}
-
-std::size_t Forwarder::receive(std::string_view bytes) {
-  std::string_view rest = bytes;
-  while (const auto frame = take_frame<Answer>(rest)) {
-    if (!frame->head || exchanges_.empty()) {
-      close();
-      return bytes.size();
-    }
-    *exchanges_.front() = {frame->head, std::string(frame->body)};
-    exchanges_.pop_front();
-    answered_ = true;
-  }
-  return bytes.size() - rest.size();
-}
-
-void Forwarder::close() {
-  links_.close(std::exchange(link_, {}));
-  for (const auto& exchange : std::exchange(exchanges_, {})) *exchange = {.answer = Answer(), .lost = true};
-  answered_ = false;
+  if (line_.is_open() && (replica_.view() == nullptr || replica_.view()->tenure != tenure_)) line_.close();
 }
 
 }  // namespace quorate::node::reads

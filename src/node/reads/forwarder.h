@@ -3,12 +3,9 @@
 // again, to this node if it leads by then.
 #pragma once
 
-#include <deque>
-#include <memory>
-
 #include "node/clients/lost_slots.h"
 #include "node/live/live_config.h"
-#include "node/reads/frames.h"
+#include "node/reads/line.h"
 #include "serving/service.h"
 
 namespace quorate::node::reads {
@@ -20,7 +17,7 @@ class Forwarder {
  public:
   Forwarder(Links& links, const replication::ShardCopy& replica, commands::Executor& executor,
             const serving::Router& router, const LostSlots& lost_slots, const LiveConfig& live, Stats& stats)
-      : links_(links),
+      : line_(links),
         replica_(replica),
         executor_(executor),
         router_(router),
@@ -34,16 +31,9 @@ class Forwarder {
 
   // Call it when the View changes. It gives up on a primary that has been replaced.
   void follow_view();
-  bool owns(LinkId link) const { return link == link_; }
-  std::size_t receive(std::string_view bytes);
-  void close();
+  Line& line() { return line_; }
 
  private:
-  struct Exchange {
-    std::optional<Answer> answer;
-    std::string replies;
-    bool lost = false;  // With its link.
-  };
   // Some reads, or one write.
   struct Batch {
     std::size_t size;
@@ -53,17 +43,14 @@ class Forwarder {
   Batch measure(const Connection& client, std::string_view input);
   bool belongs_here(const Connection& client, const commands::Prepared& request);
 
-  Links& links_;
+  Line line_;
   const replication::ShardCopy& replica_;
   commands::Executor& executor_;
   const serving::Router& router_;
   const LostSlots& lost_slots_;
   const LiveConfig& live_;
   Stats& stats_;
-  LinkId link_;
-  bool answered_ = false;  // On that link.
-  Tenure tenure_;          // Of the primary at the link's other end.
-  std::deque<std::shared_ptr<Exchange>> exchanges_;
+  Tenure tenure_;  // Of the primary at the link's other end.
   resp::Request request_;
 };
 

@@ -1,11 +1,12 @@
-// What a replica and its primary exchange for READONLY clients. A frame is the sizes of its head and its body
-// in four bytes each, then the encoded head, then the body. Answers come in the order of the requests.
+// What a node and a primary exchange for reads that are passed on. A frame is the sizes of its head and its
+// body in four bytes each, then the encoded head, then the body. Answers come in the order of the requests.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "base/codec.h"
+#include "base/slots.h"
 #include "node/links/links.h"
 
 namespace quorate::node::reads {
@@ -15,8 +16,12 @@ struct Request {
   std::string user;
   bool resp3 = false;
   std::uint64_t users = 0;  // The replica's digest of them. The primary takes its word only if they agree.
+  // From level 3, for a body that is one SCAN or KEYS: the slots of its commands::Listing.
+  std::optional<SlotSet> listed;
+  // With those, from a replica to its own primary: the slots that it covers, which must include the shard's.
+  std::optional<SlotSet> covered;
 
-  QUORATE_FIELDS(user, resp3, users)
+  QUORATE_FIELDS(user, resp3, users, listed, covered)
 };
 
 // Its body is the replies to the first `answered` bytes of the requests.
@@ -26,8 +31,9 @@ struct Answer {
 
   std::uint64_t answered = 0;
   Next next = Next::kWait;
+  SlotSet listed;  // For KEYS: those of the request's slots that the reply covers.
 
-  QUORATE_FIELDS(answered, next)
+  QUORATE_FIELDS(answered, next, listed)
 };
 
 // A longer request is redirected. A frame's requests stop at this size, and so do its replies, but for the

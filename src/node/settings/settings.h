@@ -48,6 +48,7 @@ struct Settings {
   bool read_only = false;
   std::uint64_t maxmemory = 0;
   std::string evictable_keys;
+  bool scan_moved_slots = true;
   std::uint64_t client_memory = 0;
   std::uint64_t maxclients = 0;
   std::uint64_t max_request_size = 0;

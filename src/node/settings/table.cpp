@@ -96,6 +96,10 @@ constexpr Setting kSettings[] = {
      "The most memory for all clients' buffers. Past it, the largest client is closed. `auto` is 15% of the "
      "node's share.",
      kLive},
+    {"scan-moved-slots", Switch{&S::scan_moved_slots}, "yes",
+     "Whether SCAN and KEYS at a node also list the slots that have left it, so that a client with an old "
+     "map misses no key.",
+     kLive},
     {"maxclients", Count{&S::maxclients, 1, 10'000'000}, "100000",
      "The most client connections, if the descriptor limit allows.", kLive},
     {"max-request-size", Bytes{&S::max_request_size, 1 << 10}, "512mb",

@@ -161,8 +161,11 @@ void ShardMigration::advance(Duration slice) {
     const double share = job_.max_rate * kShortestSlice.count() / Source::kBatchBytes;
     if (share > 0 && share < 1) count = 1 + static_cast<std::size_t>(share * static_cast<double>(count));
     Keys keys;
-    while (keys.empty() && !scan_.done() && std::max(os::now(), earned_at()) < until)
+    while (keys.empty() && !scan_.done() && std::max(os::now(), earned_at()) < until) {
       keys = scan_.next(source_->client(), count);
+      // A Quorate source also lists the slots that have left the shard.
+      std::erase_if(keys, [&](const std::string& key) { return !slots_.contains(key_slot(key)); });
+    }
     return keys;
   };
   switch (progress_.phase) {

@@ -51,5 +51,20 @@ TEST(Address, ParsesHostsAndRefusesTheRest) {
     EXPECT_FALSE(Address::parse(bad)) << bad;
 }
 
+TEST(SlotSet, FindsTheNextSlot) {
+  const SlotSet slots = parse_slots("3-4,9");
+  EXPECT_EQ(slots.first_from(0), 3);
+  EXPECT_EQ(slots.first_from(4), 4);
+  EXPECT_EQ(slots.first_from(5), 9);
+  EXPECT_EQ(slots.first_from(10), std::nullopt);
+}
+
+TEST(SlotSet, CoarseningFillsTheSmallestGaps) {
+  const SlotSet slots = parse_slots("1,3,100-110,115,9000");
+  EXPECT_EQ(slots.coarsened(5), slots);
+  EXPECT_EQ(slots.coarsened(3).text(), "1-3,100-115,9000");
+  EXPECT_EQ(slots.coarsened(1).text(), "1-9000");
+}
+
 }  // namespace
 }  // namespace quorate

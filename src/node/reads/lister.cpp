@@ -1,0 +1,145 @@
+#include "node/reads/lister.h"
+
+#include <fmt/core.h>
+
+#include "commands/listing.h"
+#include "commands/parts.h"
+#include "node/clients/dispatcher.h"
+#include "resp/reply.h"
+
+namespace quorate::node::reads {
+namespace {
+
+void end_listing(Connection& client, std::size_t request_size) {
+  client.listing.reset();
+  client.extras().answered_input = request_size;
+  client.waiting_since = kNever;
+}
+
+}  // namespace
+
+// Gateways and migrations know the map, and ask each shard for its own keys.
+bool Lister::applies_to(const Connection& client, const commands::Prepared& request) const {
+  const bool only_listens = client.subscriptions && client.protocol == resp::Protocol::kResp2;
+  return settings_.scan_moved_slots && router_.routing().level >= kThirdProtocolLevel &&
+         request.fault == commands::Prepared::Fault::kNone && request.tag == nullptr &&
+         client.authenticated && !client.gateway && !client.is_of_migration() && !client.in_multi &&
+         !only_listens && executor_.permits(client, request) &&
+         executor_.host().stand_in_error(client).empty();
+}
+
+LateAnswer Lister::list(Connection& client, const commands::Prepared& request, std::string_view bytes,
+                        Instant now) {
+  const replication::View* const view = replica_.view();
+  const SlotSet covered =
+      applies_to(client, request) ? lost_slots_.covered(view, router_.routing()) : SlotSet();
+  if (covered.empty()) return client.listing.reset(), nullptr;
+  const commands::Command& command = *request.command;
+  const bool paged = command.has(commands::kPaged);
+  if (paged || !client.listing)
+    client.listing = std::make_unique<commands::Listing>(slots_to_list(command, request.args, covered));
+
+  const bool leads = replica_.leading();
+  const SlotSet served = leads ? executor_.parts().db.served() : SlotSet();
+  const SlotSet& slots = client.listing->slots;
+  const std::optional<Slot> next = next_slot_to_list(command, request.args, paged ? slots : slots - served);
+  if (leads && (!next || served.contains(*next))) return {};
+
+  const cluster::Routing& routing = router_.routing();
+  const Shard* const shard = shard_to_ask(next, covered);
+  client.waiting_since = std::min(client.waiting_since, now);
+  const Instant give_up_at = client.waiting_since + router_.options().hold_time;
+  if (now >= give_up_at || (shard != nullptr && shard->state == Shard::State::kDown))
+    return refuse(client, bytes.size());
+  // The other node takes this one's word for who the client is.
+  if (shard == nullptr || shard->state != Shard::State::kServing || shard->primary == routing.self ||
+      live_.store.behind(now))
+    return retry_soon(now);
+
+  const Address& address = routing.nodes[shard->primary].address;
+  Line& line = lines_.try_emplace(address, links_).first->second;
+  const Request head{
+      .user = std::string(client.user_name()),
+      .resp3 = client.protocol == resp::Protocol::kResp3,
+      .users = replica_.users(),
+      .listed = slots,
+      .covered = view != nullptr && view->shard == shard->id ? std::optional(covered) : std::nullopt};
+  ++stats_.reads_forwarded;
+  const Question question{.exchange = line.send(address, head, bytes),
+                          .line = line,
+                          .shard = shard->id,
+                          .tenure = shard->tenure,
+                          .paged = paged,
+                          .size = bytes.size(),
+                          .retry_at = now + kRetryAfter,
+                          .give_up_at = give_up_at + (paged ? Duration() : executor_.options().request_time)};
+  return [this, &client, question](resp::Writer& reply, Instant later) {
+    return await(client, question, reply, later);
+  };
+}
+
+// With no slot to list, a primary must still check the arguments. A replica's own also checks `covered`.
+const Lister::Shard* Lister::shard_to_ask(std::optional<Slot> slot, const SlotSet& covered) const {
+  const cluster::Routing& routing = router_.routing();
+  const replication::View* const view = replica_.view();
+  if (!slot && view != nullptr) return routing.shard(view->shard);
+  return routing.owner(slot.value_or(covered.ranges().front().first));
+}
+
+std::optional<Instant> Lister::await(Connection& client, const Question& question, resp::Writer& reply,
+                                     Instant now) {
+  const Exchange& exchange = *question.exchange;
+  if (!exchange.answer) {
+    const Shard* const shard = router_.routing().shard(question.shard);
+    const bool stands =
+        shard != nullptr && shard->tenure == question.tenure && shard->state == Shard::State::kServing;
+    if (stands && now < question.give_up_at) return question.give_up_at;
+    // A page may only have waited behind another client's KEYS.
+    if (!stands || !question.paged) question.line.close();
+  } else if (exchange.answer->answered != question.size) {
+    if (now < question.retry_at) return question.retry_at;
+  } else if (question.paged || !exchange.replies.starts_with('*')) {
+    reply.raw(exchange.replies);
+    end_listing(client, question.size);
+  } else {
+    take_keys(client, question, reply);
+  }
+  return std::nullopt;
+}
+
+void Lister::take_keys(Connection& client, const Question& question, resp::Writer& reply) {
+  commands::Listing& listing = *client.listing;
+  std::string_view keys = question.exchange->replies;
+  resp::Token header;
+  resp::read_token(keys, header);
+  listing.keys += keys;
+  listing.count += header.integer;
+  listing.slots = listing.slots - question.exchange->answer->listed;
+  client.waiting_since = kNever;
+  if (const std::size_t most = executor_.options().max_reply_bytes; listing.keys.size() > most) {
+    reply.error(fmt::format("ERR The reply would exceed {} bytes", most));
+  } else if (listing.slots.empty()) {
+    reply.array(listing.count);
+    reply.raw(listing.keys);
+  } else {
+    return;
+  }
+  end_listing(client, question.size);
+}
+
+// A client that takes another node for a primary should fetch the map.
+LateAnswer Lister::refuse(Connection& client, std::size_t size) const {
+  const resp::Reason reason = replica_.leading() ? resp::Reason::kScanElsewhere : resp::Reason::kNotPrimary;
+  return [&client, size, reason](resp::Writer&, Instant) {
+    client.dispatcher.write_refusal(client, {reason});
+    end_listing(client, size);
+    return std::nullopt;
+  };
+}
+
+Line* Lister::line_of(LinkId link) {
+  const auto found = std::ranges::find_if(lines_, [&](const auto& entry) { return entry.second.owns(link); });
+  return found == lines_.end() ? nullptr : &found->second;
+}
+
+}  // namespace quorate::node::reads

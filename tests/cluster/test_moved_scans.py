@@ -1,0 +1,144 @@
+"""A client that asks each primary of its map misses no key, however old that map is."""
+
+import threading
+
+import pytest
+from harness import Error, wait_until
+
+KEYS = {f"trip:{n}" for n in range(1500)}
+
+
+def filled(make_cluster, **options):
+    cluster = make_cluster(**options)
+    with cluster.add_gateway().connect() as client:
+        assert client.pipeline([("SET", key, 1) for key in KEYS]) == ["OK"] * len(KEYS)
+    return cluster
+
+
+def reshard(cluster, shards):
+    cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+
+
+def scan(client, *options, cursor="0"):
+    """The keys of a whole scan, or its first error."""
+    keys = []
+    while not isinstance(page := client.call("SCAN", cursor, *options), Error):
+        cursor = page[0]
+        keys += page[1]
+        if cursor == "0":
+            return keys
+    return page
+
+
+def list_keys(client):
+    return client.call("KEYS", "*")
+
+
+def gather(nodes, ask):
+    """Asks the nodes in turn, each over a new connection. Gives all that they list, or the first error."""
+    keys = set()
+    for node in nodes:
+        with node.connect() as client:
+            if isinstance(part := ask(client), Error):
+                return part
+        assert len(part) == len(set(part))
+        keys.update(part)
+    return keys
+
+
+def test_an_old_map_covers_every_key_also_after_a_restart_and_a_hand_over(make_cluster):
+    cluster = filled(make_cluster, shards=1, replicas=1, spares=4)
+    maps = [[cluster.primary()], cluster.replicas()]
+    reshard(cluster, 2)
+    maps += [[cluster.primary(0), cluster.primary(1)], cluster.replicas(0) + cluster.replicas(1)]
+    reshard(cluster, 3)
+
+    def check():
+        for nodes in maps:
+            assert gather(nodes, scan) == gather(nodes, list_keys) == KEYS
+
+    check()
+    cluster.stop()
+    cluster.start()
+    cluster.wait_healthy()
+    old = cluster.primary()
+    assert cluster.replicas()[0].call("CLUSTER", "FAILOVER") == "OK"
+    cluster.wait_for_heir(0, old)
+    check()
+
+
+def test_a_scan_goes_on_through_slots_that_leave_and_takes_its_options_along(make_cluster):
+    cluster = filled(make_cluster, shards=1, replicas=0, spares=1)
+    source = cluster.primary()
+    with source.connect() as client:
+        cursor, first = client.call("SCAN", 0, "COUNT", 10)
+        reshard(cluster, 2)
+        assert sorted(first + scan(client, cursor=cursor)) == sorted(KEYS)
+        moved = min(key for key in KEYS if cluster.shard_of(key) == 1)
+        assert cluster.call("RPUSH", f"{{{moved}}}:stops", 1) == 1
+        assert (
+            scan(client, "TYPE", "list") == scan(client, "MATCH", f"{{{moved}}}*") == [f"{{{moved}}}:stops"]
+        )
+        # A map that was fetched on this connection need not be the one by which the client scans.
+        assert len(client.call("CLUSTER", "SLOTS")) == 2
+        replies = client.pipeline(
+            [("KEYS", moved), ("PING",), ("KEYS", "trip:149?"), ("SCAN", 0, "COUNT", 0)]
+        )
+        assert replies[:2] == [[moved], "PONG"]
+        assert sorted(replies[2]) == [f"trip:149{n}" for n in range(10)]
+        assert replies[3].code == "ERR"
+
+
+def test_a_flush_and_a_transaction_stay_on_their_shard(make_cluster):
+    cluster = filled(make_cluster, shards=1, replicas=0, spares=1)
+    with cluster.primary(0).connect() as client:
+        reshard(cluster, 2)
+        moved = set(cluster.primary(1).call("KEYS", "*"))
+        assert 0 < len(moved) < len(KEYS)
+        assert set(list_keys(client)) == KEYS
+        assert client.call("FLUSHALL").code == "CLUSTERDOWN"
+        assert set(client.pipeline([("MULTI",), ("KEYS", "*"), ("EXEC",)])[2][0]) == KEYS - moved
+        wait_until(lambda: client.call("FLUSHALL") == "OK")
+        assert client.call("DBSIZE") == 0
+        assert set(list_keys(client)) == moved
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_scan_fails_if_the_new_owner_does_not_answer(make_cluster, fault):
+    cluster = filled(make_cluster, shards=2, replicas=0, spares=1)
+    old_map = [cluster.primary(0), cluster.primary(1)]
+    reshard(cluster, 3)
+    assert gather(old_map, scan) == KEYS
+    getattr(cluster.primary(2), fault)()
+    assert gather(old_map, scan).code == gather(old_map, list_keys).code == "TRYAGAIN"
+
+
+def test_a_user_who_may_not_scan_learns_no_key_of_another_shard(make_cluster):
+    cluster = filled(make_cluster, shards=1, replicas=0, spares=1)
+    reshard(cluster, 2)
+    source = cluster.primary(0)
+    # Only the source has this user, and the other shard does not take its word for it.
+    assert source.call("ACL", "SETUSER", "reader", "on", ">word", "+get", "+scan", "~*") == "OK"
+    with source.connect() as client:
+        assert client.call("AUTH", "reader", "word") == "OK"
+        assert list_keys(client).code == "NOPERM"
+        assert scan(client).code == "TRYAGAIN"
+
+
+def test_every_listing_that_ends_is_whole_while_shards_come_and_go(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=1, spares=4)
+    maps = [[cluster.primary(0), cluster.primary(1)], cluster.replicas(1) + [cluster.primary(0)]]
+    mover = threading.Thread(target=lambda: [reshard(cluster, shards) for shards in (4, 2, 3)])
+    mover.start()
+    whole = 0
+    try:
+        while mover.is_alive():
+            for nodes in maps:
+                for ask in (scan, list_keys):
+                    if not isinstance(keys := gather(nodes, ask), Error):
+                        assert keys == KEYS
+                        whole += 1
+    finally:
+        mover.join()
+    assert whole > 0 and len(cluster.status()["shards"]) == 3
+    assert gather(maps[0], scan) == KEYS
