@@ -77,6 +77,11 @@ class Node(Server):
         """What a reboot does."""
         remove_rings(self.dir)
 
+    def unseal(self) -> None:
+        """Leaves the folder as a release that makes no seals would."""
+        for side in self.dir.glob("seal.*"):
+            side.unlink()
+
     def access(self) -> tuple[str | None, ssl.SSLContext | None]:
         return self.cluster.password, self.cluster.tls
 

@@ -41,6 +41,18 @@ struct Files {
   std::optional<Receipt> receipt;
 };
 
+// What the driver finds of the folder's seal, which lists the identities of its files (F1).
+struct FoundSeal {
+  enum class Match {
+    kUnknown,      // There is no seal, or the file system gives its files no identity.
+    kNo,           // Some file is not the one that was sealed.
+    kButForTimes,  // As after `chown -R`, or an overwrite in place.
+    kYes,
+  };
+  Match match = Match::kUnknown;
+  std::optional<std::string> state;  // The last Output::seal.
+};
+
 using RequestId = std::uint64_t;
 
 struct Answer {
@@ -62,6 +74,9 @@ struct Output {
   // Write and sync `map`, if set, and then `table`, if set; then keep `receipt`, and call Agent::saved. One
   // is out at a time. Votes wait inside the agent until then (S10), so all of `datagrams` may leave at once.
   std::optional<Files> save;
+  // Seal the folder's files as they are, with this value, sync that, and call Agent::sealed. One is out at a
+  // time.
+  std::optional<std::string> seal;
   std::vector<replication::Order> orders;
   std::vector<Event> events;
   std::vector<Answer> answers;

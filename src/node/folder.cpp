@@ -16,7 +16,6 @@ namespace quorate::node {
 namespace {
 
 constexpr std::string_view kMagic = "QRTWIN01";
-constexpr std::size_t kLeastReservedBytes = 256 << 10;
 constexpr std::size_t kRepeatAlignment = 4096;  // So that one bad sector spoils only one of the two.
 constexpr mode_t kPrivate = 0600;
 
@@ -111,7 +110,8 @@ void Folder::write_id() const {
   storage::sync_names_above(path_);
 }
 
-TwinFile::TwinFile(const Folder& folder, std::string name) : folder_(folder), name_(std::move(name)) {}
+TwinFile::TwinFile(const Folder& folder, std::string name, std::size_t least_reserved_bytes)
+    : folder_(folder), name_(std::move(name)), least_reserved_(least_reserved_bytes) {}
 
 std::string TwinFile::path(std::size_t side) const {
   return fmt::format("{}/{}.{}", folder_.path(), name_, side);
@@ -155,22 +155,24 @@ void TwinFile::write(std::string_view value, std::uint64_t generation) {
   // The value can grow by half on a disk that has filled since. On a nearly full one it may still fit as it
   // is.
   if (bytes.size() * 3 / 2 > reserved_) {
-    reserved_ = std::max(kLeastReservedBytes, 2 * bytes.size());
+    reserved_ = std::max(least_reserved_, 2 * bytes.size());
     for (const os::Fd& side : sides_) ::posix_fallocate(side.get(), 0, static_cast<off_t>(reserved_));
   }
   write_and_sync(sides_[generation % 2], bytes, path(generation % 2));
 }
 
+void TwinFile::make() {
+  if (named_) return;
+  for (const std::size_t side : {0, 1}) prepare(side);
+  os::checked(::fsync(folder_.fd()), "syncing " + folder_.path());
+  // A run that died may have left it in the page cache alone, and the other side is about to be overwritten.
+  if (loaded_) write(*loaded_, generation_);
+  loaded_.reset();
+  named_ = true;
+}
+
 void TwinFile::save(std::string_view value) {
-  if (!named_) {
-    for (const std::size_t side : {0, 1}) prepare(side);
-    os::checked(::fsync(folder_.fd()), "syncing " + folder_.path());
-    // A run that died may have left it in the page cache alone, and the other side is about to be
-    // overwritten.
-    if (loaded_) write(*loaded_, generation_);
-    loaded_.reset();
-    named_ = true;
-  }
+  make();
   write(value, generation_ + 1);
   ++generation_;
 }

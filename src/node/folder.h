@@ -37,13 +37,15 @@ class Folder {
 // taken for a torn save.
 class TwinFile {
  public:
-  TwinFile(const Folder& folder, std::string name);
+  TwinFile(const Folder& folder, std::string name, std::size_t least_reserved_bytes = 256 << 10);
 
   // The latest sound value that this node saved. Call it once, before any save. Throws std::system_error
   // if a file cannot be read, since it may hold the later value.
   std::optional<std::string> load();
   // Throws std::system_error, naming the file.
   void save(std::string_view value);
+  void make();  // The two files, if no save has made them yet. It throws likewise.
+  std::uint64_t generation() const { return generation_; }  // Each save raises it.
 
  private:
   std::string path(std::size_t side) const;
@@ -52,6 +54,7 @@ class TwinFile {
 
   const Folder& folder_;
   std::string name_;
+  const std::size_t least_reserved_;
   std::array<os::Fd, 2> sides_;
   bool named_ = false;  // Both files exist, and their names are synced.
   std::uint64_t generation_ = 0;

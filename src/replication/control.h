@@ -145,8 +145,9 @@ struct LogProof {
   std::vector<PauseId> alone;  // The copy's last few kAlone marks in the log.
   bool unmarked = false;       // Writes may have been acknowledged that no log has synced (N2).
   bool cut_short = false;      // The log is known to have gone further once, perhaps as a later copy's.
+  bool frayed = false;         // Its last write was torn, or else damaged after it was synced.
 
-  QUORATE_FIELDS(copy, complete, synced, alone, unmarked, cut_short)
+  QUORATE_FIELDS(copy, complete, synced, alone, unmarked, cut_short, frayed)
   static constexpr std::size_t kFormat1Fields = 4;
   friend bool operator==(const LogProof&, const LogProof&) = default;
 };
@@ -263,7 +264,16 @@ struct Confirm {
   friend bool operator==(const Confirm&, const Confirm&) = default;
 };
 
+// The stream has grown. Repeated a few times a second at most.
+struct Logged {
+  CopyId copy;
+  Offset through;  // The log has synced this much, and the copy will never cut it.
+  Position committed;
+
+  QUORATE_FIELDS(copy, through, committed)
+};
+
 using Report = std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded,
-                            Note, Advanced, Confirm>;
+                            Note, Advanced, Confirm, Logged>;
 
 }  // namespace quorate::replication

@@ -35,6 +35,7 @@ class Disk {
     bool complete = false;   // Every record that the last run kept was read: its ring survived.
     std::string damage;      // What could not be loaded. Its files are set aside before the log's next write.
     std::string torn_block;  // Where the log ends in a block that is not whole, if it does.
+    bool frayed = false;     // Something unreadable follows its end: a torn write, or a damaged one.
   };
   enum class Ending {
     kAfterLastRecord,

@@ -127,7 +127,10 @@ Loader::Result Loader::finish(Progress progress) {
       .alone = identity_.alone,
       .unmarked = !identity_.syncs};
   if (last.copy) log_proofs.push_back(last);  // One that proves nothing still shows who wrote the log.
-  for (LogProof& log_proof : log_proofs) log_proof.cut_short |= !loaded.gapless;
+  for (LogProof& log_proof : log_proofs) {
+    log_proof.cut_short |= !loaded.gapless;
+    log_proof.frayed |= loaded.frayed;
+  }
   if (log_proofs.size() > kMaxLogProofs) {
     const auto unmarked = std::find_if(log_proofs.begin() + 1, log_proofs.end() - 1,
                                        [](const LogProof& log_proof) { return log_proof.alone.empty(); });

@@ -106,6 +106,8 @@ bool BlockReader::at_block(std::uint64_t position) {
   return head.starts_with(kMagic) && load<Header>(head.data()).position == position;
 }
 
+bool BlockReader::at_blank() { return peek(1).find_first_not_of('\0') == std::string_view::npos; }
+
 std::optional<Block> BlockReader::next() {
   const std::string_view head = peek(sizeof(Header));
   if (!head.starts_with(kMagic)) return std::nullopt;

@@ -70,6 +70,7 @@ class BlockReader {
   std::uint64_t at() const { return at_; }
   // Whether a log's block for that position begins here, sound or not.
   bool at_block(std::uint64_t position);
+  bool at_blank();  // At the end of the file, or where no block was ever begun.
   // Skips damage to the next sound block, if there is one.
   std::optional<Block> next_after_damage();
   std::uint64_t size() const { return size_; }

@@ -112,6 +112,7 @@ void LogReader::note_damage(std::string_view what, std::uint64_t end) {
 
 void LogReader::reach_end_of_files() {
   const bool at_block = blocks_->at_block(files_end_);
+  frayed_ = at_block || !blocks_->at_blank();
   // Whatever calls this part synced shows that the damage is no torn tail.
   const std::uint64_t synced = furthest_synced();
   std::string own_ring = memory_.read(live_.back().ring);

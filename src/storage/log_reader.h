@@ -43,6 +43,7 @@ class LogReader {
   const std::optional<LogDamage>& damage() const { return damage_; }
   // Where the log ends in a block that is not whole, as a write that was cut short leaves it. Else empty.
   const std::string& torn_block() const { return torn_block_; }
+  bool frayed() const { return frayed_; }
   // The file and the offset of the last record's block.
   std::string place() const;
   // After the last record returned, or before it.
@@ -79,6 +80,7 @@ class LogReader {
   bool gapless_ = false;
   std::optional<LogDamage> damage_;
   std::string torn_block_;
+  bool frayed_ = false;
   RingId old_ring_;
 };
 

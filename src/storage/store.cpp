@@ -40,6 +40,7 @@ class Store::Parts final : public replication::Disk {
       resumption.damage = ending == Ending::kUnusable ? all_files() : log_reader_->damage();
       if (resumption.damage) loaded.damage = resumption.damage->what;
       loaded.torn_block = log_reader_->torn_block();
+      loaded.frayed = log_reader_->frayed();
       log.start(resumption);
     }
     snapshot_reader_.reset();

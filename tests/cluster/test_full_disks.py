@@ -292,4 +292,6 @@ def test_the_rings_of_deleted_folders_leave_room_and_that_of_a_moved_one_stays_w
 
     node.settings["dir"] = moved
     node.start()
+    wait_until(lambda: "copied, moved" in str(node.call("GET", "fare")), "a refusal that says why")
+    cluster.run("recover", cluster.address, "--yes")
     assert cluster.call("GET", "fare") == "\0" * 20_000 + "12.50"

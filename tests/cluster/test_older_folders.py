@@ -109,6 +109,8 @@ def test_a_copy_that_outlived_every_older_folder_is_set_aside(make_cluster):
     for node in older:  # Receipts would give the folders away, and they would wait for the spare.
         node.drop_shared_memory()
     put_back(copies)
+    for node in older:  # So would seals.
+        node.unseal()
 
     cluster.start(older)
     assert cluster.call("SET", "key", "other", "GET") == "old"

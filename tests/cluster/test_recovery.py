@@ -112,6 +112,7 @@ def test_a_recovery_that_only_confirms_an_earlier_take_over_says_so_at_once(make
         assert cluster.call("SET", "key", number) == "OK"
         node.kill()  # Its votes tell of the take-over, but most likely its saved map does not yet.
         node.drop_shared_memory()
+        node.unseal()
         node.start()
         wait_until(lambda: dead_shards(node) == [0], "a dead shard")
         done = cluster.run("recover", node.address, "--yes", "--timeout", 20, check=False)

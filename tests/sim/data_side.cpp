@@ -95,6 +95,8 @@ void DataSide::read_export() {
 }
 
 void DataSide::report(replication::Report report) {
+  if (world_.plan.folders == Folders::kUnsealed && std::holds_alternative<replication::Logged>(report))
+    return;
   world_.reported(process_.number(), report);
   process_.reports_.post([process = &process_, report = std::move(report)] {
     process->agent_->report(report, process->clock_.now());

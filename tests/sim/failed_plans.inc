@@ -154,3 +154,5 @@
 "seed=10882 scenario=sickness shards=1 first_retransmit=200ms",
 "seed=10910 scenario=sickness shards=1 first_retransmit=200ms",
 "seed=11310 scenario=sickness shards=1 first_retransmit=200ms",
+// The only copy of a shard took a damaged last write for a torn one, and served without it.
+"seed=500005077 mix=restarts scenario=faults replicas=0 spares=1 racks=4 restart_wait=200ms rounds_in_flight=1 backlog_bytes=20000 compact_after_bytes=1000 ring_bytes=8192 first_retransmit=200ms link_window=200 fault_gap=1218978us aims=true faults=crash_loop:3,degrade_network:1,hand_over:2,kill:5,kill_during_disk_work:1,reshard:3,restart_all:6,spoil_folder:6,trouble_disk:3",

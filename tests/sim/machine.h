@@ -21,8 +21,9 @@ struct Folder {
   NodeId id;
   cluster::Files agent_files;
   Volume volume;
+  cluster::FoundSeal seal;
 
-  Folder copy() const { return {id, agent_files, volume.copy()}; }
+  Folder copy() const { return {id, agent_files, volume.copy(), seal}; }  // As a snapshot of the disk.
 };
 
 struct Machine {
@@ -35,6 +36,7 @@ struct Machine {
 
   Folder folder;
   std::optional<Folder> backup;
+  bool is_image = false;  // Its folder was put back with its seal whole, and has not been started since.
   unsigned starts = 0;    // Since its folder was empty.
   bool born_here = true;  // Its folder has had no other address, and no damage.
   bool seated_since_backup = false;

@@ -100,6 +100,8 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
   }
   vary(random, plan.queue_stall, {2ms, 40ms, 40ms});
   vary(random, plan.first_retransmit, {200ms});
+  vary(random, plan.folders, {Folders::kWitnessedImages, Folders::kWitnessedImages, Folders::kUnsealed});
+  if (random.chance(0.8)) plan.cluster.restart_wait = one_of<Duration>(random, {0ms, 200ms, 1s, 3s});
   return plan;
 }
 

@@ -24,6 +24,14 @@ enum class Scenario {
   kSickness,    // One machine at a time falls sick.
 };
 
+// What gives a folder away when it is put back.
+enum class Folders {
+  kCopies,           // Its seal, which is broken.
+  kWitnessedImages,  // A beat, if any majority of the voters has a later one. Otherwise it is a copy.
+  kImages,           // A beat, if any node that answers has a later one.
+  kUnsealed,         // Neither, as no node can save a seal.
+};
+
 struct FaultPlan {
   std::map<std::string, unsigned> weights;  // By the name of each kind that strikes.
   Duration gap = 2s;                        // The mean time between strikes.
@@ -45,6 +53,7 @@ struct Plan {
   unsigned racks = 3;
   unsigned nodes_per_host = 1;
   ProtocolLevel level = highest_protocol_level();  // Of the release that every machine starts with.
+  Folders folders = Folders::kCopies;
 
   cluster::Options cluster;
   replication::Options replication{.frame_bytes = 2048};

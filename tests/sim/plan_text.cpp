@@ -30,6 +30,7 @@ void visit_fields(auto& plan, const auto& visit) {
   visit("spares", plan.spares);
   visit("racks", plan.racks);
   visit("nodes_per_host", plan.nodes_per_host);
+  visit("folders", plan.folders);
 
   visit_timeouts(plan.replication.timing.given, visit);
   visit("replace_after", plan.cluster.timing.replace_after);
@@ -39,6 +40,7 @@ void visit_fields(auto& plan, const auto& visit) {
 
   visit("rebuilds_per_host", plan.cluster.rebuilds_per_host);
   visit("large_roll", plan.cluster.large_roll);
+  visit("restart_wait", plan.cluster.restart_wait);
   visit("ack_after", plan.replication.ack_after);
   visit("rounds_in_flight", plan.replication.rounds_in_flight);
   visit("few_writes", plan.replication.few_writes);
@@ -72,6 +74,9 @@ void visit_fields(auto& plan, const auto& visit) {
 
 std::vector<std::string> names(Mix /*any*/) { return {"general", "restarts", "older_folders", "congestion"}; }
 std::vector<std::string> names(Scenario /*any*/) { return {"open", "faults", "promotions", "sickness"}; }
+std::vector<std::string> names(Folders /*any*/) {
+  return {"copies", "witnessed_images", "images", "unsealed"};
+}
 std::vector<std::string> names(replication::AckAfter /*any*/) { return {"disk", "memory"}; }
 
 template <typename T>

@@ -54,7 +54,8 @@ Process::Process(World& world, Machine& machine)
                      .seed = random(),
                      .unix_us = (world.plan.began + world.stage.now().time_since_epoch()).count(),
                      .new_id = machine.starts == 1,
-                     .highest_level = machine.highest_level};
+                     .highest_level = machine.highest_level,
+                     .seal = machine.folder.seal};
   boot.files.receipt = machine.receipt;
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
   data_ = std::make_unique<DataSide>(world, *this, store_->disk());
@@ -78,6 +79,7 @@ void Process::end(bool powered) {
     if (saving_->map) files.map = saving_->map;
     if (saving_->table && random.chance(0.5)) files.table = saving_->table;
   }
+  if (sealing_ && random.chance(0.5)) machine_.folder.seal = {cluster::FoundSeal::Match::kYes, sealing_};
   // Later, because this may be called from inside any of them.
   world_.stage.after(0us, [this] {
     data_.reset();
@@ -190,6 +192,7 @@ Instant Process::bus_turn() {
   for (cluster::Datagram& datagram : output.datagrams) world_.send(*this, std::move(datagram));
   for (const Address& to : output.knocks) world_.knock(*this, to);
   if (output.save) save(std::move(*output.save));
+  if (output.seal && world_.plan.folders != Folders::kUnsealed) seal(std::move(*output.seal));
   for (const cluster::Proposal& claim : output.claimed) world_.records.claimed(claim);
   for (const cluster::Record& record : output.chosen) world_.chosen(number(), record);
   const cluster::Map& map = agent_->map();
@@ -214,6 +217,23 @@ void Process::save(cluster::Files files) {
   saving_ = std::move(files);
   table_thread_.post([this] { finish_save(); });
   world_.reach("save", number());
+}
+
+void Process::seal(std::string state) {
+  QUORATE_CHECK(!sealing_);
+  sealing_ = std::move(state);
+  table_thread_.post([this] { finish_seal(); });
+}
+
+// The seal's space is reserved, so a full disk stops only the first.
+void Process::finish_seal() {
+  cluster::FoundSeal& stored = machine_.folder.seal;
+  const bool ok = machine_.disk_trouble == DiskTrouble::kNone ||
+                  (machine_.disk_trouble == DiskTrouble::kFull && stored.state);
+  if (ok || (stored.state && world_.stage.random.chance(0.3)))
+    stored = {cluster::FoundSeal::Match::kYes, sealing_};
+  sealing_.reset();
+  bus_thread_.post([this, ok] { agent_->sealed(ok, clock_.now()); });
 }
 
 void Process::finish_save() {

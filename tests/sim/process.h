@@ -115,6 +115,8 @@ class Process {
   Instant bus_turn();
   void save(cluster::Files files);
   void finish_save();
+  void seal(std::string state);
+  void finish_seal();
   void set_stuck(bool stuck);
 
   World& world_;
@@ -134,6 +136,7 @@ class Process {
   std::unique_ptr<DataSide> data_;
   std::unique_ptr<cluster::Agent> agent_;
   std::optional<cluster::Files> saving_;
+  std::optional<std::string> sealing_;
   std::map<cluster::RequestId, Answered> requests_;
   cluster::RequestId last_request_ = 0;
   Task on_interrupt_;

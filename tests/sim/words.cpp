@@ -142,6 +142,7 @@ std::string words(const World& world, const Report& report) {
           [](const TransferEnded& ended) {
             return fmt::format("transfer {:x} {}", ended.id.value, ended.copied ? "copied" : "failed");
           },
+          [](const Logged& logged) { return fmt::format("logged through {}", logged.through.value); },
           [](const Advanced& advanced) { return std::string(advanced.caught_up ? "caught up" : "advanced"); },
           [](const Note& note) { return note.text; },
           [](const auto&) { return std::string("another report"); }},

@@ -3,12 +3,20 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/testing.h"
+#include "cluster/folder/seal_state.h"
+#include "cluster/paxos/acceptor_state.h"
 
 namespace quorate::sim {
 namespace {
 
 // Ports below this stand for the names of seeds, which follow a node to its new address.
 constexpr std::uint16_t kFirstPort = 100;
+
+cluster::SealState seal_in(const Folder& folder) {
+  return folder.seal.state ? from_stored<cluster::SealState>(*folder.seal.state).value()
+                           : cluster::SealState();
+}
 
 }  // namespace
 
@@ -58,10 +66,54 @@ void World::new_folder(Machine& machine) {
   numbers_[machine.folder.id] = machine.number;
 }
 
+// Under any roll that a folder holds, those seats that lack a later beat of this machine's are no majority.
+bool World::is_witnessed(const Machine& machine) const {
+  const std::uint64_t beat = seal_in(machine.folder).beat;
+  const auto lacks_a_later = [&](const cluster::Seat& seat) {
+    const Folder& folder = machines_[number_of(seat.node)].folder;
+    return std::ranges::none_of(seal_in(folder).kept, [&](const cluster::KeptBeat& kept) {
+      return kept.node == machine.folder.id && kept.count > beat;
+    });
+  };
+  return std::ranges::all_of(machines_, [&](const Machine& other) {
+    const std::optional<std::string>& map = other.folder.agent_files.map;
+    const cluster::Roll roll = map ? from_stored<cluster::MapFile>(*map).value().roll : cluster::Roll();
+    return std::cmp_less(std::ranges::count_if(roll.seats, lacks_a_later), roll.majority());
+  });
+}
+
+void World::spoil_last_write(NodeNumber node) {
+  Machine& machine = machines_[node];
+  records.damaged(node);
+  machine.ever_corrupted = true;
+  const Volume::Names& names = machine.folder.volume.names();
+  const auto& [name, segment] = *std::prev(names.lower_bound("log."));
+  *std::ranges::mismatch(segment->bytes, machine.backup.value().volume.names().at(name)->bytes).in1 ^= 1;
+  segment->durable = segment->bytes;
+}
+
+void World::put_log_back(NodeNumber node) {
+  Machine& machine = machines_[node];
+  records.damaged(node);
+  machine.folder.volume = machine.backup.value().volume.copy();
+}
+
+void World::touch_folder(NodeNumber node) {
+  cluster::FoundSeal::Match& match = machines_[node].folder.seal.match;
+  match = std::min(match, cluster::FoundSeal::Match::kButForTimes);
+}
+
 void World::start(NodeNumber node) {
   Machine& machine = machines_[node];
   if (machine.process != nullptr) return;
   stage.trace(Detail::kSteps, node, "* starts as {}", machine.folder.id.brief());
+  if (std::exchange(machine.is_image, false) && plan.folders == Folders::kWitnessedImages) {
+    if (is_witnessed(machine)) {
+      QUORATE_PROBE("sim: an image of a disk is put back");
+    } else {
+      move_folder(node);
+    }
+  }
   machine.powered = true;
   ++machine.starts;
   machine.disk_troubled_this_run = machine.disk_trouble != DiskTrouble::kNone;
@@ -140,6 +192,8 @@ void World::damage(NodeNumber node, Damage damage) {
   std::string what = "an empty folder";
   if (damage == Damage::kOlder) {
     machine.folder = machine.backup.value().copy();
+    machine.is_image = plan.folders != Folders::kCopies;
+    if (!machine.is_image) move_folder(node);
     what = "its older folder";
   } else if (damage == Damage::kEmpty) {
     new_folder(machine);

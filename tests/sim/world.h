@@ -48,6 +48,11 @@ class World {
     machines_[node].folder.agent_files.map.reset();
     machines_[node].spoiled_runs = machines_[node].past_runs.size();
   }
+  // What copying a stopped node's folder to a new disk does, and what `chown -R` does.
+  void move_folder(NodeNumber node) { machines_[node].folder.seal.match = cluster::FoundSeal::Match::kNo; }
+  void touch_folder(NodeNumber node);
+  void spoil_last_write(NodeNumber node);  // The one block that its backup lacks.
+  void put_log_back(NodeNumber node);      // In place, and nothing else.
   void change_address(NodeNumber node);
   void add_seed(NodeNumber node, NodeNumber seed) { machines_[node].further_seed = machines_[seed].address; }
   void install(NodeNumber node, ProtocolLevel level) { machines_[node].highest_level = level; }
@@ -123,6 +128,8 @@ class World {
 
  private:
   void check_copies_hold(ShardId shard);
+  void check_nothing_is_forgotten(const cluster::Roll& roll);
+  bool is_witnessed(const Machine& machine) const;
   void new_folder(Machine& machine);
   void end_process(Machine& machine);
   // Null if the address is no longer anyone's.
@@ -135,6 +142,7 @@ class World {
   std::map<std::string, unsigned> events_;
   std::pair<Instant, std::string> last_event_;
   std::map<Tenure, Offset> answered_;
+  std::set<Epoch> forgotten_;  // Chosen records that some later roll has lacked.
   std::unordered_map<WriteId, Origin> origins_;
   std::map<ShardId, std::map<NodeNumber, Position>> received_;  // The furthest that each node has followed.
   std::vector<std::uint64_t> bus_bytes_;

@@ -44,6 +44,7 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
     stage.violate("a roll's margin is too small",
                   fmt::format("roll {} has {}, not {}", roll.number, roll.margin, due_margin(roll.seats)));
   }
+  check_nothing_is_forgotten(roll);
   // A cold renewal lets shards wait for an operator, so it needs a cause.
   const auto has_receipt = [&](const cluster::Seat& seat) {
     return machines_[number_of(seat.node)].has_receipt_of(seat.run);
@@ -51,6 +52,19 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
   const cluster::Roll* before = records.before_cold_renewal(map);
   if (before != nullptr && std::ranges::all_of(before->seats, has_receipt))
     stage.violate("a renewal is cold though every seat has its receipt", fmt::format("roll {}", roll.number));
+}
+
+// F3: sound voters hand on every chosen record, unless an earlier renewal has forgotten it.
+void World::check_nothing_is_forgotten(const cluster::Roll& roll) {
+  if (roll.remembers_from) QUORATE_PROBE("sim: a roll rests on sound folders");
+  for (const auto& [shard, record] : records.newest()) {
+    const cluster::Record* pending = roll.pending_for(shard);
+    if (std::max(roll.floor(shard), pending ? pending->epoch : Epoch()) >= record.epoch) continue;
+    const bool first = forgotten_.insert(record.epoch).second;
+    if (first && roll.remembers_from && plan.folders != Folders::kImages)
+      stage.violate("sound voters forget a record",
+                    fmt::format("roll {} lacks {}", roll.number, words(*this, record)));
+  }
 }
 
 void World::reported(NodeNumber node, const replication::Report& report) {

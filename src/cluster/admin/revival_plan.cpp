@@ -206,6 +206,15 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
       if (problem.kind == Vitals::kDamaged) damage += fmt::format(". {} {}", node->name(), problem.text);
     }
   }
+  if (const Position committed = known_committed(map_, record);
+      committed > holding_of(plan.choice).position) {
+    damage += fmt::format(". The folders are older ones: the shard had reached offset {} of tenure {}",
+                          committed.offset.value, committed.tenure.value);
+  } else if (damage.empty() && record.find(plan.choice->id) && has_only_doubted_logs(map_, record) &&
+             out_of_reach_of(record).empty()) {
+    return "nothing, if these folders were copied after the shard's last write, as when a stopped cluster is "
+           "moved. Otherwise every write since they were copied is lost";
+  }
   std::string risk =
       !holding_of(plan.choice).has_data_of(record.shard())
           ? "no node in reach holds its data: its slots come back empty"

@@ -22,7 +22,7 @@ void RollCall::on(const Sender& from, const PreVoteReply& present) {
   present_.insert(from.node);
   if (present.left_out) left_out_.insert(from.node);
   if (const auto seat = map_.roll().seat_of(from.node); seat && !present.left_out)
-    tally_.count(*seat, present.voice, present.receipt);
+    tally_.count(*seat, present.voice, present.receipt, present.standing);
   for (const Record& record : present.accepted) keep_latest(accepted_, record);
   if (scope_ == Scope::kEveryone)
     holdings_[from.node] =

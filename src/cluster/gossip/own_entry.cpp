@@ -68,9 +68,13 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   const std::optional<ShardId> shard = status.shard || status.log_proofs.empty() ? status.shard : map_.home;
   using Phase = replication::Status::Phase;
   if ((status.phase == Phase::kIdle || status.phase == Phase::kWaiting) && shard) {
-    entry.idle_data = IdleData{*shard, status.position, proofs_to_show(status, map_.record(*shard)),
+    entry.idle_data = IdleData{*shard,
+                               status.position,
+                               proofs_to_show(status, map_.record(*shard)),
                                status.log_proofs.empty() ? Epoch() : map_.epoch(*shard),
-                               !status.on_disk && status.position.tenure};
+                               !status.on_disk && status.position.tenure,
+                               facts.log_standing,
+                               facts.known_committed};
   }
   const Record* record = map_.home_record();
   const bool proven = record && !record->retired() && !proof_of_log(map_, *record, entry).empty();

@@ -24,6 +24,8 @@ struct OwnFacts {
   Tenure abdicated;
   const Vitals& vitals;
   bool stalled;
+  Standing log_standing;
+  Position known_committed;
 };
 
 class OwnEntry {

@@ -67,6 +67,12 @@ bool AcceptorStore::check_receipt(const Files& files, const TableFile& votes) {
   return true;
 }
 
+void AcceptorStore::disown_earlier_runs() {
+  const auto covered = std::ranges::find(runs_, receipt_.since);
+  if (covered != runs_.end()) runs_.erase(covered + 1, runs_.end());
+  map_owed_ = true;
+}
+
 const AcceptorState& AcceptorStore::table() const {
   static const AcceptorState kUnused;
   return table_.roll == map_.roll().number ? table_ : kUnused;
@@ -130,6 +136,7 @@ void AcceptorStore::saved(bool ok) {
   last_latency_ = std::min(timers_.now() - flight.began, timing_.save_hung_after);
   set_failing(!ok);
   if (ok) {
+    ++saves_;
     run_saved_ = true;
     saved_cluster_ = written_cluster_;
     receipt_ = flight.receipt;

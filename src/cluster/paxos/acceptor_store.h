@@ -44,6 +44,11 @@ class AcceptorStore {
   bool has_receipt_for(RunId run) const {
     return used_by(run) && std::ranges::find(runs_, run) <= std::ranges::find(runs_, receipt_.since);
   }
+  // The folder may be an older one, so it speaks only for this run, and for those that its receipt covers.
+  void disown_earlier_runs();
+  Standing standing() const { return standing_; }  // Of the tables of the runs that have used the folder.
+  void set_standing(Standing standing) { standing_ = standing; }
+  std::uint64_t saves() const { return saves_; }
   bool knows_cluster() const { return map_.cluster && saved_cluster_ == map_.cluster; }
   bool idle() const { return !flight_ && !map_owed_ && !table_owed_; }
   // Its saves do not fail, and the folder names this run. CREATE may seat a run before that, and it then
@@ -82,6 +87,8 @@ class AcceptorStore {
   std::vector<RunId> runs_;  // The latest first.
   Receipt receipt_;          // Of the last save.
   std::uint64_t generation_ = 0;
+  std::uint64_t saves_ = 0;
+  Standing standing_ = Standing::kUnsealed;
   bool map_owed_ = true;
   bool table_owed_ = true;
   bool failing_ = false;

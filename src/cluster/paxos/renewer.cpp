@@ -23,12 +23,16 @@ void Renewer::enter(Step step) {
   timer_.start(timers_.now(), timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
-bool Renewer::count(const Sender& from, Tally::Voice voice, bool receipt) {
+bool Renewer::count(const Sender& from, const auto& answer) {
   const Roll& roll = map_.roll();
   if (roll.number != roll_ || from.roll != roll_) return false;
   const auto seat = roll.seat_of(from.node);
-  if (seat) tally_.count(*seat, voice, receipt);
-  return seat && voice != Tally::Voice::kNone;
+  // It is asked again, and by then may know what its folder is worth (F3).
+  const bool unjudged =
+      answer.voice == Tally::Voice::kRestarted && !answer.receipt && answer.standing == Standing::kUnjudged;
+  if (!seat || unjudged) return false;
+  tally_.count(*seat, answer.voice, answer.receipt, answer.standing);
+  return answer.voice != Tally::Voice::kNone;
 }
 
 // The new roll must be able to act, or sealing the old one would only do harm. Nor may its cold start depend
@@ -44,7 +48,7 @@ bool Renewer::wanted_roll_is_viable() const {
 void Renewer::on(const Sender& from, const PreVoteReply& present) {
   witnesses_.on(from, present);
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
-  count(from, present.voice, present.receipt);
+  count(from, present);
   if (std::ranges::binary_search(wanted_, Seat{from.node, from.run})) present_.insert(from.node);
   ballot_.ballot_number = std::max(ballot_.ballot_number, present.seal.ballot_number);
 }
@@ -58,8 +62,7 @@ void Renewer::seal() {
 }
 
 void Renewer::on(const Sender& from, const RenewalPromise& sealed) {
-  if (step_ != Step::kSealing || sealed.ballot != ballot_ || !count(from, sealed.voice, sealed.receipt))
-    return;
+  if (step_ != Step::kSealing || sealed.ballot != ballot_ || !count(from, sealed)) return;
   for (const Record& record : sealed.chosen) learner_.learn(record);
   if (!QUORATE_BROKEN("S11_merge_vote"))
     top_ballot_number_ = std::max(top_ballot_number_, sealed.ballot_number);
@@ -84,6 +87,7 @@ Renewal Renewer::merged_renewal() const {
                   .floors = epochs_above_floors(map_),
                   .level = map_.common_level()};
   if (!tally_.remembers()) start_afresh(renewal);
+  renewal.sound = roll.level >= kThirdProtocolLevel && (tally_.is_sound() || QUORATE_BROKEN("F3_sound"));
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
   }
@@ -110,7 +114,7 @@ void Renewer::start_afresh(Renewal& renewal) const {
 }
 
 void Renewer::on(const Sender& from, const RenewalAccepted& accepted) {
-  if (step_ == Step::kClaiming && accepted.ballot == ballot_) count(from, accepted.voice, accepted.receipt);
+  if (step_ == Step::kClaiming && accepted.ballot == ballot_) count(from, accepted);
 }
 
 void Renewer::advance() {
@@ -179,6 +183,9 @@ void Renewer::repeat() {
   if (!timer_.fire(timers_)) return;
   report_progress();
   std::vector<NodeId> nodes = silent_seats(map_, tally_, step_ == Step::kPreVote || timer_.repeated());
+  for (std::size_t seat = 0; seat < map_.seats() && step_ != Step::kPreVote; ++seat) {
+    if (tally_.will_be_trusted(seat)) nodes.push_back(map_.roll().seats[seat].node);
+  }
   if (step_ == Step::kPreVote) {
     for (const Seat& seat : wanted_) {
       if (!map_.roll().seat_of(seat.node) && !present_.contains(seat.node)) nodes.push_back(seat.node);

@@ -45,7 +45,7 @@ class Renewer {
   enum class Step { kIdle, kPreVote, kSealing, kClaiming };
 
   void enter(Step step);
-  bool count(const Sender& from, Tally::Voice voice, bool receipt);
+  bool count(const Sender& from, const auto& answer);
   bool wanted_roll_is_viable() const;
   Renewal merged_renewal() const;
   void start_afresh(Renewal& renewal) const;

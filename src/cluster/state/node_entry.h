@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "base/protocol.h"
 #include "cluster/state/record.h"
+#include "cluster/state/standing.h"
 #include "cluster/state/vitals.h"
 #include "replication/control.h"
 
@@ -30,10 +31,14 @@ struct IdleData {
   std::vector<replication::LogProof> log_proofs;
   Epoch known;                  // With log proofs: of the shard's newest record in this node's map (R3).
   bool in_memory_only = false;  // A full copy that its disk does not hold yet, so it was never in sync.
+  Standing standing = Standing::kUnsealed;  // Of the log.
+  Position committed;  // If that is doubted: how far its node's last beat says that the stream had got (F3).
 
-  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only)
+  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only, standing, committed)
   static constexpr std::size_t kFormat1Fields = 3;
-  bool valid() const { return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs; }
+  bool valid() const {
+    return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs && standing <= Standing::kTrusted;
+  }
   friend bool operator==(const IdleData&, const IdleData&) = default;
 };
 

@@ -33,6 +33,11 @@ Roll Roll::after(const Renewal& renewal) const {
   next.cold_from =
       renewal.cold && follows_clock(next.ballot_number, next.level) ? next.ballot_number : cold_from;
   next.recovered = recovered && next.cold_floor() == cold_floor();
+  if (next.cold_floor() == cold_floor()) {
+    next.remembers_from = remembers_from;
+  } else if (renewal.sound) {
+    next.remembers_from = remembers_from.value_or(cold_floor());
+  }
   next.survivors = survivors;
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
     if (!std::ranges::binary_search(renewal.unseated, seat)) next.seats.push_back(seats[seat]);

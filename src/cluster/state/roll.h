@@ -21,6 +21,11 @@ struct Seat {
   friend auto operator<=>(const Seat&, const Seat&) = default;
 };
 
+// The ballot number in which the record's primary was last known to be running.
+inline std::uint64_t last_seen_running(const Record& record) {
+  return ballot_number_of(std::max(Epoch(record.tenure.value), record.outlived));
+}
+
 // The value that a renewal chooses: the next roll, as its differences from this one.
 struct Renewal {
   std::uint64_t number = 0;  // One above this roll's.
@@ -33,10 +38,12 @@ struct Renewal {
   ProtocolLevel level = kFirstProtocolLevel;
   std::uint64_t skipped = 0;  // Numbers that the next roll passes over (R2).
   bool cold = false;          // It may rest on older folders (R2). False below level 3.
+  bool sound = false;         // Most of its voters' folders show that they are not (F3). Likewise.
 
   std::uint64_t next_roll() const { return number + skipped; }
 
-  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level, skipped, cold)
+  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level, skipped, cold,
+                 sound)
   static constexpr std::size_t kFormat1Fields = 7;
 };
 
@@ -64,6 +71,8 @@ struct Roll {
   std::optional<Survivors> survivors;
   std::uint64_t cold_from =
       0;  // The ballot number of the last cold renewal, once those follow the clock (D3).
+  // An earlier cold_floor(), if every cold renewal since then has been by sound folders (F3).
+  std::optional<std::uint64_t> remembers_from;
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
   std::uint64_t recovered_ms() const { return survivors ? survivors->unix_ms : 0; }
@@ -74,14 +83,15 @@ struct Roll {
   // Ballot numbers below this are from before the last renewal that may have rested on older folders (R2).
   std::uint64_t cold_floor() const { return cold_from != 0 ? cold_from : million_of(ballot_number); }
   // The voters cannot have forgotten a record since this one's primary was last known to be running.
-  bool vouches_for(const Record& record) const {
-    const Epoch running = std::max(Epoch(record.tenure.value), record.outlived);
-    return ballot_number_of(running) >= cold_floor();
+  bool vouches_for(const Record& record) const { return last_seen_running(record) >= cold_floor(); }
+  // The same, if seals and beats are believed.
+  bool remembers(const Record& record) const {
+    return last_seen_running(record) >= remembers_from.value_or(cold_floor());
   }
   Roll after(const Renewal& renewal) const;
 
   QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered, survivors,
-                 cold_from)
+                 cold_from, remembers_from)
   static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };

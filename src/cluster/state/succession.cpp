@@ -9,7 +9,7 @@ namespace {
 
 using replication::LogProof;
 
-enum class Assurance { kNone, kSynced, kComplete };
+enum class Assurance { kNone, kSynced, kComplete, kTrusted };
 
 const IdleData* log_of(const NodeEntry& entry, const Record& record) {
   const std::optional<IdleData>& data = entry.idle_data;
@@ -53,7 +53,9 @@ bool replaced(const Map& map, const NodeEntry& entry) {
 }
 
 bool has_read_its_disk(const Map& map, const NodeEntry& entry) {
-  return !entry.forgotten() && entry.activity != NodeEntry::Activity::kLoading && map.has_heard_afresh(entry);
+  return !entry.forgotten() && entry.activity != NodeEntry::Activity::kLoading &&
+         map.has_heard_afresh(entry) &&
+         !(entry.idle_data && entry.idle_data->standing == Standing::kUnjudged);
 }
 
 // The map shows all that is left of the member's copy.
@@ -77,6 +79,7 @@ bool has_outlasted_the_dropped(const Map& map, const Record& record) {
 bool is_latest_log(const Map& map, const Record& record, const IdleData& own, Assurance assurance) {
   const auto given_up = [&](const NodeId& id) {
     const NodeEntry* entry = map.node(id);
+    if (assurance == Assurance::kTrusted) return !entry || !entry->alive() || entry->disk_failing;
     return map.roll().recovered && entry && entry->left_out() &&
            (assurance == Assurance::kComplete || !record.find(id));
   };
@@ -99,14 +102,17 @@ bool is_latest_log(const Map& map, const Record& record, const IdleData& own, As
 }
 
 // That some log that is no later than `latest` lacks nothing: a complete one, or one of two that were
-// synced. The second of those keeps a lone older folder from passing for the latest.
-Assurance assurance_of(const Map& map, const Record& record, Position latest) {
+// synced. The second of those keeps a lone older folder from passing for the latest. Suspect folders
+// alone give no assurance (F3).
+Assurance assurance_of(const Map& map, const Record& record, const IdleData& own) {
+  const Position latest = own.position;
   // Then the voters have forgotten a record, and each log speaks for the copy that last wrote to it (R3).
   const bool outrun = latest.tenure > record.tenure;
   if (outrun) QUORATE_PROBE("log_outruns_record");
   // Folders from before a change of the rule still bear the mark, so any sign of one rules synced logs out.
   bool unmarked = record.ack_after != AckAfter::kDisk;
   unsigned synced = 0;
+  bool believed = !is_suspect(own.standing);
   for (const NodeEntry& holder : holders(map, record)) {
     const IdleData* log = log_of(holder, record);
     if (!log || log->log_proofs.empty()) continue;
@@ -116,12 +122,56 @@ Assurance assurance_of(const Map& map, const Record& record, Position latest) {
     if (replaced(map, holder) || log->position > latest) continue;
     // What is missing may be of a record that the voters have forgotten.
     if (log_proof->cut_short && !map.roll().vouches_for(record)) continue;
-    if (outrun ? log_proof->complete && log->position.tenure == latest.tenure
-               : log_proof->complete || reaches_mark(record, *log_proof))
-      return Assurance::kComplete;
+    const bool suspect = is_suspect(log->standing);
+    const bool complete = outrun ? log_proof->complete && log->position.tenure == latest.tenure
+                                 : log_proof->complete || reaches_mark(record, *log_proof);
+    // The true end of a copy that is sure to be in sync is a proof in any folder.
+    if (complete && (!suspect || (!outrun && map.roll().vouches_for(record)))) return Assurance::kComplete;
     synced += log_proof->synced;
+    believed |= log_proof->synced && !suspect;
   }
-  return synced >= 2 && !unmarked ? Assurance::kSynced : Assurance::kNone;
+  return synced >= 2 && believed && !unmarked ? Assurance::kSynced : Assurance::kNone;
+}
+
+// The record's copies whose folders stand at least so high, and whose logs have all that they acknowledged.
+std::vector<const IdleData*> whole_logs(const Map& map, const Record& record, Standing least) {
+  const bool marked = record.ack_after == AckAfter::kDisk;
+  std::vector<const IdleData*> logs;
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* entry = map.node(member.node);
+    const LogProof* log_proof = entry && entry->alive() ? named_proof(*entry, record) : nullptr;
+    if (!log_proof || log_proof->cut_short || entry->idle_data->standing < least ||
+        !accounted_for(map, member))
+      continue;
+    // Only another log can show that an unreadable last write was never acknowledged.
+    const bool synced = log_proof->synced && marked &&
+                        (!log_proof->frayed || record.in_sync.size() > 1 || QUORATE_BROKEN("F4_frayed"));
+    if (log_proof->complete || reaches_mark(record, *log_proof) || synced || QUORATE_BROKEN("F4_unsynced"))
+      logs.push_back(&*entry->idle_data);
+  }
+  return logs;
+}
+
+// One trusted log is a proof. The second is a defence against a disk that was rolled back unseen (F4).
+bool do_without_the_silent(const Map& map, const Record& record, std::size_t logs) {
+  return (map.roll().remembers(record) || QUORATE_BROKEN("F4_remembers")) &&
+         logs >= std::min<std::size_t>(record.in_sync.size(), QUORATE_BROKEN("F4_two") ? 1 : 2);
+}
+
+bool trusted_logs_vouch(const Map& map, const Record& record, Position latest) {
+  const std::vector<const IdleData*> logs = whole_logs(map, record, Standing::kTrusted);
+  const auto no_later = [&](const IdleData* log) { return log->position <= latest; };
+  return latest.tenure <= record.tenure &&
+         do_without_the_silent(map, record, std::ranges::count_if(logs, no_later));
+}
+
+// A folder that was put back has lost writes that no log at hand has. Such a beat may be of writes that were
+// never acknowledged, so a sound copy that is sure to be in sync overrules it.
+bool falls_short_of_a_beat(const Map& map, const Record& record, Position latest) {
+  const auto no_later = [&](const IdleData* log) { return log->position <= latest; };
+  return known_committed(map, record) > latest && !QUORATE_BROKEN("F3_committed") &&
+         !(map.roll().remembers(record) &&
+           std::ranges::any_of(whole_logs(map, record, Standing::kSound), no_later));
 }
 
 // The record says how far the log must reach, so it does not matter how old the folder is. What an earlier
@@ -152,9 +202,12 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
     if (log_proof->synced && QUORATE_BROKEN("S14_later_of_two")) return "its log was synced";
   }
   if (map.live_copies(record) > 0) return {};
-  const Assurance assurance = assurance_of(map, record, log->position);
-  if (assurance != Assurance::kNone && is_latest_log(map, record, *log, assurance))
+  const Assurance assurance = assurance_of(map, record, *log);
+  if (assurance != Assurance::kNone && is_latest_log(map, record, *log, assurance) &&
+      !falls_short_of_a_beat(map, record, log->position))
     return "its log is the latest of the shard's logs";
+  if (trusted_logs_vouch(map, record, log->position) && is_latest_log(map, record, *log, Assurance::kTrusted))
+    return "trusted folders show that its log lacks nothing";
   return {};
 }
 
@@ -195,6 +248,14 @@ const NodeEntry* failed_latest_log(const Map& map, const Record& record) {
   return latest && !latest->alive() ? latest : nullptr;
 }
 
+bool lacks_committed_writes(const Map& map, const Record& record) {
+  const Position committed = known_committed(map, record);
+  return committed.tenure && std::ranges::none_of(map.nodes(), [&](const NodeEntry& entry) {
+           const IdleData* log = log_of(entry, record);
+           return log && log->position >= committed;
+         });
+}
+
 bool any_loading(const Map& map, const Record& record) {
   return std::ranges::any_of(record.in_sync, [&](const Member& member) {
     const NodeEntry* entry = map.node(member.node);
@@ -216,6 +277,27 @@ std::vector<const NodeEntry*> live_candidates(const Map& map, const Record& reco
     }
   }
   return candidates;
+}
+
+Position known_committed(const Map& map, const Record& record) {
+  Position furthest;
+  for (const NodeEntry& entry : map.nodes()) {
+    if (!entry.idle_data || !entry.alive() || !map.has_heard(entry)) continue;
+    const Position committed = entry.idle_data->committed;
+    if (shard_of(Epoch(committed.tenure.value)) == record.shard()) furthest = std::max(furthest, committed);
+  }
+  return furthest;
+}
+
+bool has_only_doubted_logs(const Map& map, const Record& record) {
+  bool any = false;
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* entry = map.node(member.node);
+    const IdleData* log = entry && entry->alive() ? log_of(*entry, record) : nullptr;
+    if (log && log->standing != Standing::kDoubted) return false;
+    any |= log != nullptr;
+  }
+  return any;
 }
 
 std::vector<NodeId> awaited_logs(const Map& map, const Record& record) {
@@ -311,6 +393,22 @@ Condition condition_of(const Map& map, const Record& record) {
                     "folders; put the latest folders back, or see quorate recover",
                     shard, rival->shard().value)};
   }
+  if (lacks_committed_writes(map, record)) {
+    return {
+        State::kDown,
+        fmt::format("shard {} is down: it has come back from older folders, so no copy can prove that it "
+                    "holds every acknowledged write; start a node that has the latest folder, or see quorate "
+                    "recover, which loses the later writes",
+                    shard)};
+  }
+  if (has_only_doubted_logs(map, record)) {
+    return {
+        State::kDown,
+        fmt::format("shard {} is down: its folders have been copied, moved or put back, so none can prove "
+                    "that it holds every acknowledged write; start a node that has the original, or see "
+                    "quorate recover, which loses nothing if these are the latest",
+                    shard)};
+  }
   if (const NodeEntry* stuck = unwritable_latest_log(map, record)) {
     return {State::kDown,
             fmt::format("shard {} is down: {} has its latest log, but cannot write to its disk; make room "
@@ -331,6 +429,8 @@ Condition condition_of(const Map& map, const Record& record) {
   } else if (record.in_sync.size() == 1) {
     advice = "after a loss of power, a single log looks the same as an older folder; ";
   }
+  if (first && do_without_the_silent(map, record, whole_logs(map, record, Standing::kSound).size()))
+    advice = "it goes on by itself once restart-wait has passed; to be quicker, " + advice;
   return {State::kDown,
           fmt::format("shard {} is down: no restarted copy can prove that its disk holds every acknowledged "
                       "write; {}see quorate recover",

@@ -12,6 +12,12 @@ namespace quorate::cluster {
 // The live in-sync replicas that could lead, in the order in which they stand.
 std::vector<const NodeEntry*> live_candidates(const Map& map, const Record& record);
 
+// How far the shard's stream had got, by the beats of nodes that have come back with doubted folders (F3).
+Position known_committed(const Map& map, const Record& record);
+
+// Some of the record's live nodes have its data, and each of their folders may be an older one (F3).
+bool has_only_doubted_logs(const Map& map, const Record& record);
+
 // The nodes whose logs must be compared before any of them leads, and that have not yet shown theirs (R3).
 std::vector<NodeId> awaited_logs(const Map& map, const Record& record);
 

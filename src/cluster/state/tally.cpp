@@ -6,12 +6,14 @@
 
 namespace quorate::cluster {
 
-void Tally::count(std::size_t seat, Voice voice, bool receipt) {
+void Tally::count(std::size_t seat, Voice voice, bool receipt, Standing standing) {
   if (QUORATE_BROKEN("S13_by_seat") && has(seat) && voice != Voice::kSeated) {
     seat = (std::ranges::find(voices_, Voice::kNone) - voices_.begin()) % voices_.size();
   }
   voices_[seat] = std::max(voices_[seat], voice);
   if (voice == Voice::kSeated || (voice == Voice::kRestarted && receipt)) sure_[seat] = true;
+  if (voice == Voice::kSeated) standing = Standing::kTrusted;
+  if (voice >= Voice::kRestarted) standings_[seat] = std::max(standings_[seat], standing);
 }
 
 std::size_t Tally::at_least(Voice voice) const {
@@ -25,6 +27,17 @@ bool Tally::majority() const {
 }
 
 bool Tally::remembers() const { return std::cmp_greater(2 * std::ranges::count(sure_, true), sure_.size()); }
+
+bool Tally::is_sound() const {
+  std::size_t sound = 0;
+  for (std::size_t seat = 0; seat < sure_.size(); ++seat)
+    sound += sure_[seat] || cluster::is_sound(standings_[seat]);
+  return 2 * sound > sure_.size();
+}
+
+bool Tally::is_trusted() const {
+  return std::cmp_greater(2 * std::ranges::count(standings_, Standing::kTrusted), standings_.size());
+}
 
 bool Tally::enough_folders() const {
   return total() >= cold_quorum(voices_.size(), QUORATE_BROKEN("S13_margin") ? 0 : margin_);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/state/roll.h"
+#include "cluster/state/standing.h"
 
 namespace quorate::cluster {
 
@@ -26,9 +27,13 @@ class Tally {
 
   Tally() = default;
   explicit Tally(const Roll& roll)
-      : voices_(roll.seats.size()), sure_(roll.seats.size()), margin_(roll.margin) {}
+      : voices_(roll.seats.size()),
+        sure_(roll.seats.size()),
+        standings_(roll.seats.size()),
+        margin_(roll.margin) {}
 
-  void count(std::size_t seat, Voice voice = Voice::kSeated, bool receipt = false);
+  void count(std::size_t seat, Voice voice = Voice::kSeated, bool receipt = false,
+             Standing standing = Standing::kUnsealed);
   bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
   std::size_t total() const { return at_least(Voice::kDoubtful); }
   std::size_t seated() const { return at_least(Voice::kSeated); }
@@ -36,6 +41,9 @@ class Tally {
   bool remembers() const;        // A majority are seated runs, or have receipts for their tables (R1).
   bool enough_folders() const;   // A majority and the margin answer, whatever their folders are worth.
   bool has_cold_quorum() const;  // S13.
+  bool is_sound() const;         // A majority are sure, or have sound folders, so nothing is forgotten (F3).
+  bool is_trusted() const;       // A majority are seated runs, or have trusted folders (F4).
+  bool will_be_trusted(std::size_t seat) const { return standings_[seat] == Standing::kSound; }
   std::vector<NodeId> voters(const Roll& roll) const;
 
  private:
@@ -43,6 +51,7 @@ class Tally {
 
   std::vector<Voice> voices_;
   std::vector<bool> sure_;
+  std::vector<Standing> standings_;  // Of the later runs that speak for their seats.
   unsigned margin_ = 0;
 };
 

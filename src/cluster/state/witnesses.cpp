@@ -58,7 +58,7 @@ bool all_in_reach_answer(const Map& map, const Tally& voters, const std::set<Nod
 }  // namespace
 
 bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& present) {
-  if (voters.majority()) return true;
+  if (voters.majority() || voters.is_trusted()) return true;
   // With no seated run, the margin keeps a few nodes that a recovery left out from starting by themselves.
   if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
   if (!voters.enough_folders()) return false;

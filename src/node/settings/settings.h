@@ -40,6 +40,7 @@ struct Settings {
   Duration hold_time{};
   Duration gather_time{};
   Duration leave_timeout{};
+  Duration restart_wait{};
   replication::AckAfter ack_after{};
   std::string ring_folder;
   std::uint64_t compact_after = 0;

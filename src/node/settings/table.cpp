@@ -68,6 +68,9 @@ constexpr Setting kSettings[] = {
      kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
      "How long SIGTERM waits for a roll without the node, or for a word from any node that stays.", kLive},
+    {"restart-wait", Time{&S::restart_wait, 0ms}, "20s",
+     "After a power cut or a stop, how long nodes whose folders prove themselves wait for silent nodes "
+     "before they go on without them."},
     {"ack-after", Choice::of<&S::ack_after>("disk|memory"), "disk",
      "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
      "outlives "

@@ -79,6 +79,7 @@ STORY(Joining, NoCopyIsMovedByARebalancerThatHasYetToLearnOfAllNodes) {
 
 // Another shard has heard from all three copies since the power cut, and they have not heard from each other.
 STORY(Joining, AnyNodeKnowsThatAShardNeedsRecovery) {
+  const WithFolders unsealed(Folders::kUnsealed);  // Two sealed ones would go on by themselves.
   Story story({.shards = 5, .racks = 5});
   const Nodes copies = story.copies(0);
   const NodeNumber asked = story.primary(1);

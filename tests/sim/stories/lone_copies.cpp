@@ -105,7 +105,7 @@ STORY(LoneCopy, AReplicaThatStalledThroughATakeOverSucceedsAnHeirThatHadNoMore) 
   story.heal();
 }
 
-STORY(LoneCopy, DoesNotOutliveAnAdmissionThatOlderVotersHaveForgotten) {
+FOLDER_STORY(LoneCopy, DoesNotOutliveAnAdmissionThatOlderVotersHaveForgotten) {
   Story story({});
   story.clients.stop();
   lend_no_copies(story);
@@ -134,7 +134,10 @@ STORY(LoneCopy, DoesNotOutliveAnAdmissionThatOlderVotersHaveForgotten) {
   for (const NodeNumber node : older) story.start(node);
   story.run_for(10s);
   EXPECT_NE(story.read(copies[1], 0), Outcome::kDone);
-  story.heal();
+  if (story.plan.folders != Folders::kCopies) return story.heal();
+  // The other shards have only copied folders, and stay down.
+  for (const NodeNumber node : copies) story.start(node);
+  EXPECT_LT(story.outage(story.record(0).slots), 20);
 }
 
 STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {

@@ -42,6 +42,14 @@ bool serves_in_full(Story& story) {
   return std::ranges::all_of(story.all(), agrees) && std::ranges::all_of(map.active_records(), full);
 }
 
+// The other shards have gone back whole. If seals show that, they stay down.
+bool first_shard_serves_again(Story& story) {
+  if (story.plan.folders != Folders::kCopies)
+    return story.run_until([&] { return serves_in_full(story); }, 30s);
+  return story.outage(story.record(0).slots) < 20 &&
+         story.run_until([&] { return story.copies(0).size() == story.plan.replicas + 1; }, 10s);
+}
+
 }  // namespace
 
 void the_primaries_come_back_first_from_a_clean_stop() {
@@ -199,7 +207,7 @@ void two_cold_starts_begin_from_one_roll() {
 
 namespace {
 
-STORY(OlderFolders, AnEmptiedNodeSpeaksForItsLostFolderAfterAnyRestarts) {
+FOLDER_STORY(OlderFolders, AnEmptiedNodeSpeaksForItsLostFolderAfterAnyRestarts) {
   Story story({});
   const NodeNumber emptied = story.candidate(0);
   const Nodes others = story.all_but(story.copies(0));
@@ -215,7 +223,7 @@ STORY(OlderFolders, AnEmptiedNodeSpeaksForItsLostFolderAfterAnyRestarts) {
 }
 
 // A replica is dropped unbeknown to any node, and has the only folder that is not put back.
-STORY(OlderFolders, TheCopyThatWasDroppedLastHasTheLatestLog) {
+FOLDER_STORY(OlderFolders, TheCopyThatWasDroppedLastHasTheLatestLog) {
   Story story({.shards = 7});
   const Nodes copies = story.copies(0);
   copy_folders(story);
@@ -237,7 +245,7 @@ STORY(OlderFolders, TheCopyThatWasDroppedLastHasTheLatestLog) {
 }
 
 // Of the two that went on without the primary, one gets an older folder and the other loses its map.
-STORY(OlderFolders, AnOlderVoterAndADamagedOneDoNotBringBackADeposedPrimary) {
+FOLDER_STORY(OlderFolders, AnOlderVoterAndADamagedOneDoNotBringBackADeposedPrimary) {
   for (const Loss loss : {Loss::kKill, Loss::kPause}) {
     Story story({.shards = 1});
     const Nodes copies = story.copies(0);
@@ -260,7 +268,7 @@ STORY(OlderFolders, AnOlderVoterAndADamagedOneDoNotBringBackADeposedPrimary) {
 }
 
 // The third voter missed its replacement by a spare, which has the only current folder.
-STORY(OlderFolders, AnOlderVoterAndAnEmptiedOneRenewNothing) {
+FOLDER_STORY(OlderFolders, AnOlderVoterAndAnEmptiedOneRenewNothing) {
   Story story({.shards = 1, .spares = 1});
   const Nodes copies = story.copies(0);
   story.back_up(copies[0]);
@@ -275,7 +283,7 @@ STORY(OlderFolders, AnOlderVoterAndAnEmptiedOneRenewNothing) {
 }
 
 // No node that returns has saved the eviction, and only one has the writes that followed it.
-STORY(OlderFolders, ARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
+FOLDER_STORY(OlderFolders, ARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
   Story story({});
   story.run_for(7s);
   const Nodes copies = story.copies(0), others = story.all_but({copies[1]}), older = voters(story);
@@ -293,7 +301,7 @@ STORY(OlderFolders, ARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
 }
 
 // The primary was deposed while it was cut off, and still is when most voters return with older folders.
-STORY(OlderFolders, ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy) {
+FOLDER_STORY(OlderFolders, ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy) {
   Story story({.shards = 7});
   story.run_for(7s);
   const Nodes copies = story.copies(0), others = story.all_but(copies);
@@ -309,13 +317,15 @@ STORY(OlderFolders, ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy) {
   story.run_for(5s);
   story.regain({copies[0]}, Loss::kPartition);
   story.run_for(8s);
-  EXPECT_FALSE(story.process(copies[0])->data().replica().leading());
+  // Copied voters renew nothing while a node is silent, so then nothing tells the primary to step down.
+  EXPECT_EQ(story.process(copies[0])->data().replica().leading(), story.plan.folders == Folders::kCopies);
+  EXPECT_NE(story.read(copies[0], 0), Outcome::kDone);
   start_nodes(story, copies);
-  EXPECT_TRUE(story.run_until([&] { return serves_in_full(story); }, 30s));
+  EXPECT_TRUE(first_shard_serves_again(story));
   for (const NodeNumber node : copies) EXPECT_TRUE(story.machine(node).set_aside.empty());
 }
 
-STORY(OlderFolders, OneOlderVoterStopsNoShardBesideNodesThatOutlivedThePowerCut) {
+FOLDER_STORY(OlderFolders, OneOlderVoterStopsNoShardBesideNodesThatOutlivedThePowerCut) {
   Story story({.racks = 3});
   const Nodes hit = story.all_but(story.rack(2));
   const NodeNumber older = *std::ranges::find_first_of(hit, voters(story));
@@ -330,7 +340,7 @@ STORY(OlderFolders, OneOlderVoterStopsNoShardBesideNodesThatOutlivedThePowerCut)
   EXPECT_LT(story.outage(), 10);
 }
 
-STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
+FOLDER_STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
   Story story({.racks = 3});
   const Nodes hit = story.all_but(story.rack(2));
   const NodeNumber lost = *std::ranges::find_if(hit, [&](NodeNumber node) {
@@ -345,7 +355,7 @@ STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
   EXPECT_LT(story.outage(), 10);
 }
 
-STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
+FOLDER_STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
   for (const bool last_is_alone : {false, true}) {
     Story story({});
     if (last_is_alone) {
@@ -364,11 +374,13 @@ STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
     story.run_for(10s);
     for (const NodeNumber node : story.all()) EXPECT_FALSE(story.process(node)->data().replica().leading());
     ASSERT_TRUE(recover(story, 0)) << last_is_alone;
-    EXPECT_LT(story.outage(), 10);
+    ASSERT_TRUE(story.run_until([&] { return serves_in_full(story); }, 10s));
+    for (const cluster::Record& record : story.process(0)->agent().map().active_records())
+      EXPECT_EQ(story.write(story.number_of(record.primary().node), record.shard().value), Outcome::kDone);
   }
 }
 
-STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
+FOLDER_STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
   Story story({.level = kSecondProtocolLevel});
   story.run_for(7s);
   const Nodes older = voters(story), stale{story.candidate(0)};
@@ -381,7 +393,7 @@ STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTa
   story.heal();
 }
 
-STORY(OlderFolders, DuringAnUpgradeAShardThatLivedThroughAColdRenewalStillFailsOver) {
+FOLDER_STORY(OlderFolders, DuringAnUpgradeAShardThatLivedThroughAColdRenewalStillFailsOver) {
   Story story({.level = kSecondProtocolLevel});
   const Tenure tenure = story.record(0).tenure;
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
@@ -392,7 +404,7 @@ STORY(OlderFolders, DuringAnUpgradeAShardThatLivedThroughAColdRenewalStillFailsO
   EXPECT_LT(story.outage(), 2);
 }
 
-STORY(OlderFolders, OneBadPathKeepsNoRecordInQuestion) {
+FOLDER_STORY(OlderFolders, OneBadPathKeepsNoRecordInQuestion) {
   Story story({});
   story.network.impair({story.primary(0)}, {story.candidate(0)}, {~kLinkPackets});
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
@@ -402,7 +414,7 @@ STORY(OlderFolders, OneBadPathKeepsNoRecordInQuestion) {
 }
 
 // A replica is away while the folders are copied, and rejoins unbeknown to a third copy that is cut off.
-STORY(OlderFolders, ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped) {
+FOLDER_STORY(OlderFolders, ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped) {
   for (const bool cleanly : {false, true}) {
     Story story({.racks = 3});
     const Nodes copies = story.copies(0), away = story.rack(story.machine(copies[2]).rack);
@@ -428,12 +440,12 @@ STORY(OlderFolders, ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped) {
     for (const NodeNumber node : {copies[0], copies[2]})
       EXPECT_FALSE(story.process(node)->data().replica().leading()) << cleanly;
     story.start(copies[1]);
-    EXPECT_TRUE(story.run_until([&] { return serves_in_full(story); }, 30s));
+    EXPECT_TRUE(first_shard_serves_again(story));
     EXPECT_TRUE(story.machine(copies[1]).set_aside.empty()) << cleanly;
   }
 }
 
-STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
+FOLDER_STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
   Story story({});
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
   story.run_for(2s);
@@ -446,7 +458,7 @@ STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
   EXPECT_LT(story.outage(), 15);
 }
 
-STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {
+FOLDER_STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   story.kill(copies[0]);
@@ -457,7 +469,7 @@ STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {
 }
 
 // Two voters chose a take-over. One gets an older folder, and the other is the last to be sealed.
-STORY(OlderFolders, ARenewalHearsEverySeatThatIsBack) {
+FOLDER_STORY(OlderFolders, ARenewalHearsEverySeatThatIsBack) {
   Story story({.replicas = 1});
   const NodeNumber older = story.primary(1), slow = story.primary(2);
   story.back_up(older);
@@ -476,7 +488,7 @@ STORY(OlderFolders, ARenewalHearsEverySeatThatIsBack) {
   story.heal();
 }
 
-STORY(OlderFolders, AReceiptLetsTwoOfThreeVotersGoOnWhenOneRestarts) {
+FOLDER_STORY(OlderFolders, AReceiptLetsTwoOfThreeVotersGoOnWhenOneRestarts) {
   for (const bool cleanly : {false, true}) {
     Story story({.shards = 1});
     story.kill(story.candidate(0));
@@ -491,7 +503,7 @@ STORY(OlderFolders, AReceiptLetsTwoOfThreeVotersGoOnWhenOneRestarts) {
 }
 
 // The first claim is accepted unbeknown to its proposer, and the later ones are lost.
-STORY(OlderFolders, ACrashLoopOfCandidatesForgetsNoClaim) {
+FOLDER_STORY(OlderFolders, ACrashLoopOfCandidatesForgetsNoClaim) {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   for (const NodeNumber node : copies) story.kill(node);
@@ -567,7 +579,7 @@ void restore_anything(std::uint64_t seed) {
   }
 }
 
-TEST(OlderFolders, AnyMayComeBackInAnyOrder) {
+FOLDER_STORY(OlderFolders, AnyMayComeBackInAnyOrder) {
   const char* more = std::getenv("SEEDS");
   for (std::uint64_t seed = 1; seed <= (more == nullptr ? 60 : std::stoull(more)); ++seed) {
     try {

@@ -498,8 +498,10 @@ STORY(Recovery, APrimaryWhoseDiskFailsAnswersItsWritesBeforeItIsReplaced) {
 
 // With `ack-after disk` it cannot confirm what it cannot sync.
 STORY(Recovery, APrimaryThatCannotSyncLeavesItsWritesInDoubtAtOnce) {
+  Plan plan;
+  plan.storage.prepared_bytes = 0;  // Or the write may fit into space that the log has already.
   for (const DiskTrouble trouble : {DiskTrouble::kSyncsFail, DiskTrouble::kFull})
-    fail_a_primarys_disk({}, trouble, Outcome::kInDoubt);
+    fail_a_primarys_disk(plan, trouble, Outcome::kInDoubt);
 }
 
 // The primary cannot drain until the stuck replica is dropped.

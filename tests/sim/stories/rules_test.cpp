@@ -8,6 +8,7 @@
 #include "sim/stories/older_folders.h"
 #include "sim/stories/repairs.h"
 #include "sim/stories/rolling.h"
+#include "sim/stories/sealed_folders.h"
 #include "sim/stories/two_sides.h"
 #include "sim/trial.h"
 
@@ -538,6 +539,19 @@ const std::map<std::string, Telling> kStories{
     {"S19_accepted", {a_lone_primary_meets_a_take_over_that_only_its_voters_know, "a stale read"}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
+    {"F1_seal", {[] { every_folder_is_put_back(1); }, kLostWrite}},
+    {"F1_carry", {[] { every_folder_is_put_back(2); }, kLostWrite}},
+    {"F2_beat", {[] { a_shards_disks_are_put_back(0, false); }, kLostWrite}},
+    {"F2_early", {[] { a_shards_disks_are_put_back(20, false); }, kLostWrite}},
+    {"F3_judged", {[] { a_shards_disks_are_put_back(0, true); }, kLostWrite}},
+    {"F3_votes", {copied_voters_outwait_the_others, "older folders vote"}},
+    {"F3_sound", {two_dropped_copies_meet_voters_that_have_forgotten_it, "sound voters forget a record"}},
+    {"F3_committed", {a_copy_that_was_dropped_meets_copies_of_its_mates, kLostWrite}},
+    {"F4_remembers", {two_dropped_copies_meet_voters_that_have_forgotten_it, kLostWrite}},
+    {"F4_frayed", {the_last_write_of_an_only_copy_is_damaged, kLostWrite}},
+    {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
+    {"F4_unsynced", {unsynced_logs_lose_power_and_a_machine, kLostWrite}},
+
     {"R1_receipt", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(false); }, kLostWrite}},
     {"R2_witnesses", {the_primaries_come_back_first_from_a_clean_stop, "older folders vote"}},
     {"R2_number", {two_cold_starts_begin_from_one_roll, "two rolls of one number"}},
@@ -599,6 +613,10 @@ const std::map<std::string, Telling> kStories{
     {"S14_hold", {the_last_copy_loses_power_before_its_mark_is_synced, "a shard stays down"}},
     {"S14_mark", {the_last_copy_comes_back_from_before_its_mark, kLostWrite}}};
 
+// These stories begin once older folders have been believed, and copies of files never are.
+const std::set<std::string> kNeedOlderDataServed{"R3_outsiders", "R3_slots", "R4_set_aside",
+                                                 "R4_greet_first"};
+
 std::optional<Violation> ending_of(void (*story)()) {
   try {
     story();
@@ -625,6 +643,18 @@ class Rule : public testing::TestWithParam<std::string> {
 
 TEST_P(Rule, IsCaughtWhenBroken) {
   const std::string& rule = GetParam();
+  // A seal would stop most stories of older folders before they reach their rule, so they are told without.
+  std::optional<WithFolders> unsealed;
+  if (kStories.contains(rule) && !rule.starts_with('F')) {
+    for (const Folders folders : {Folders::kCopies, Folders::kImages}) {
+      if (folders == Folders::kCopies && kNeedOlderDataServed.contains(rule)) continue;
+      const WithFolders sealed(folders);
+      const std::optional<Violation> intact = ending_of(kStories.at(rule).story);
+      EXPECT_FALSE(intact) << intact->kind << ": " << intact->detail << ", folders "
+                           << static_cast<int>(folders);
+    }
+    unsealed.emplace(Folders::kUnsealed);
+  }
   if (kStories.contains(rule)) {
     const std::optional<Violation> intact = ending_of(kStories.at(rule).story);
     ASSERT_FALSE(intact) << intact->kind << ": " << intact->detail;

@@ -10,9 +10,34 @@ Detail wanted_detail() {
   return level == nullptr ? Detail::kSilent : static_cast<Detail>(std::stoi(level));
 }
 
+std::optional<Folders> forced_folders;
+
+Plan as_told(Plan plan) {
+  plan.folders = forced_folders.value_or(plan.folders);
+  return plan;
+}
+
 }  // namespace
 
-Story::Story(const Plan& plan) : World(plan, wanted_detail()), clients(*this) {
+WithFolders::WithFolders(Folders folders) { forced_folders = folders; }
+
+WithFolders::~WithFolders() { forced_folders.reset(); }
+
+void tell_with_any_folders(void (*story)()) {
+  for (const auto& [folders, name] :
+       {std::pair(Folders::kUnsealed, "unsealed folders"), std::pair(Folders::kCopies, "copies of files"),
+        std::pair(Folders::kImages, "images of disks")}) {
+    SCOPED_TRACE(name);
+    const WithFolders with(folders);
+    try {
+      story();
+    } catch (const Violation& violation) {
+      ADD_FAILURE() << violation.kind << ": " << violation.detail;
+    }
+  }
+}
+
+Story::Story(const Plan& plan) : World(as_told(plan), wanted_detail()), clients(*this) {
   create_cluster(*this);
   clients.start();
   run_for(1s);

@@ -57,6 +57,16 @@ class Story : public World {
   Clients clients;
 };
 
+// While it lives, every story has folders of this kind, whatever its plan says.
+class WithFolders {
+ public:
+  explicit WithFolders(Folders folders);
+  ~WithFolders();
+};
+
+// Tells a story with each kind of folder that can be put back.
+void tell_with_any_folders(void (*story)());
+
 }  // namespace quorate::sim
 
 // A TEST that reports a broken promise in words.
@@ -69,4 +79,10 @@ class Story : public World {
       FAIL() << violation.kind << ": " << violation.detail; \
     }                                                       \
   }                                                         \
+  void tell_##name()
+
+// The same, once with each kind of folder.
+#define FOLDER_STORY(suite, name)                           \
+  void tell_##name();                                       \
+  TEST(suite, name) { tell_with_any_folders(tell_##name); } \
   void tell_##name()

@@ -1,0 +1,36 @@
+// What the agent keeps in its folder's seal. This is a stored format: see docs/dev/file-formats.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/state/standing.h"
+#include "replication/control.h"
+
+namespace quorate::cluster {
+
+// The latest beat that this node has had from another.
+struct KeptBeat {
+  NodeId node;
+  RunId run;
+  std::uint64_t count = 0;
+  Position committed;
+
+  QUORATE_FIELDS(node, run, count, committed)
+};
+
+struct SealState {
+  std::uint64_t beat = 0;
+  // A new seal vouches for nothing that was in the folder before it. So these two carry the verdict on that,
+  // until a roll has seated a run that began under the seal, and a record has named such a run's copy.
+  Standing votes = Standing::kUnsealed;
+  Standing log = Standing::kUnsealed;
+  replication::Logged
+      logged;  // Its `committed` may be that of a later beat, which another node has returned.
+  std::vector<KeptBeat> kept;
+
+  QUORATE_FIELDS(beat, votes, log, logged, kept)
+  bool valid() const { return std::max(votes, log) <= Standing::kSound; }
+};
+
+}  // namespace quorate::cluster

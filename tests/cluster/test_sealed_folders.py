@@ -1,0 +1,148 @@
+"""Folders that prove themselves after a power cut, and copies of folders that cannot."""
+
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+from harness import Error, wait_until
+
+SHARDS = range(3)
+
+
+def set_all(cluster, keys, value):
+    assert [cluster.call("SET", key, value) for key in keys] == ["OK"] * len(keys)
+
+
+def cut_power(cluster):
+    cluster.kill()
+    for node in cluster.nodes:
+        node.drop_shared_memory()
+
+
+def wait_for_beats(cluster):
+    """Until every node has sealed its folder and kept the others' beats, after which no seal changes."""
+
+    def seals():
+        return [side.read_bytes() for node in cluster.nodes for side in sorted(node.dir.glob("seal.*"))]
+
+    def at_rest():
+        before = seals()
+        time.sleep(1.2)
+        return len(before) == 2 * len(cluster.nodes) and seals() == before
+
+    wait_until(at_rest, "the beats to end")
+
+
+def assert_refused(nodes, keys, why):
+    """Every shard comes to say why it is down, and none answers meanwhile or soon after."""
+
+    def refusals():
+        replies = [[node.call("GET", key) for node in nodes] for key in keys]
+        assert all(isinstance(reply, Error) for row in replies for reply in row), replies
+        return all(any(why in str(reply) for reply in row) for row in replies)
+
+    wait_until(refusals, f"refusals that say '{why}'")
+    time.sleep(1)
+    assert refusals()
+
+
+PUT_BACK = {
+    "in place of the folder": 'rm -r "$2" && cp -a "$1" "$2"',
+    "over the folder": 'cp -a "$1"/. "$2"',
+    "from an archive": 'tar -C "$1" -c . | tar -C "$2" -x',
+}
+
+
+@pytest.mark.parametrize("way", PUT_BACK)
+def test_a_cluster_on_older_copies_of_its_folders_serves_nothing(make_cluster, way):
+    cluster = make_cluster(restart_wait="100ms", hold_time="10ms")
+    keys = [cluster.key(shard) for shard in SHARDS]
+    set_all(cluster, keys, "old")
+    cluster.stop()
+    copies = [shutil.copytree(node.dir, f"{node.dir}-copy") for node in cluster.nodes]
+    cluster.start()
+    cluster.wait_healthy()
+    set_all(cluster, keys, "new")
+    cluster.stop()
+    for node, copy in zip(cluster.nodes, copies, strict=True):
+        subprocess.run(["sh", "-c", PUT_BACK[way], "-", copy, node.dir], check=True)
+
+    for _ in range(2):  # The second run finds seals that match, and the first one's verdict in them.
+        cluster.start()
+        assert_refused(cluster.nodes, keys, "quorate recover")
+        cluster.stop()
+
+
+def test_a_folder_whose_files_are_the_sealed_ones_is_exposed_by_a_later_beat(make_cluster):
+    """The original is only renamed while a copy runs, so it is what a snapshot of the disk would give."""
+    cluster = make_cluster(shards=5, replicas=0, restart_wait="100ms", hold_time="10ms")
+    node, key = cluster.primary(0), cluster.key(0)
+    set_all(cluster, [key], "old")
+    wait_for_beats(cluster)
+    node.kill()
+    original = node.dir.rename(f"{node.dir}-original")
+    shutil.copytree(original, node.dir)
+    node.start()
+    set_all(cluster, [key], "new")  # Its ring and the running voters prove the copy.
+    wait_for_beats(cluster)
+    node.kill()
+    node.wipe()
+    original.rename(node.dir)
+
+    node.start()
+    assert_refused([node], [key], "come back from older folders")
+    assert "has had beat" in node.log()
+
+
+@pytest.mark.parametrize("ack_after", ["disk", "memory"])
+def test_a_stopped_cluster_moves_to_new_disks_with_one_command(make_cluster, ack_after):
+    cluster = make_cluster(ack_after=ack_after, hold_time="10ms")
+    keys = [cluster.key(shard, number) for shard in SHARDS for number in range(20)]
+    set_all(cluster, keys, "kept")
+    cluster.stop()
+    for node in cluster.nodes:
+        old = node.dir.rename(f"{node.dir}-old")
+        shutil.copytree(old, node.dir)
+        shutil.rmtree(old)
+    cluster.start()
+    assert_refused(cluster.nodes, keys[::20], "copied, moved or put back")
+
+    assert cluster.run("recover", cluster.address, "--yes").stdout.count("At risk: nothing") == 3
+    cluster.wait_healthy()
+    assert {cluster.call("GET", key) for key in keys} == {"kept"}
+    cluster.stop()
+    cluster.start()
+    cluster.wait_healthy()
+    assert not [path for node in cluster.nodes for path in node.dir.glob("overruled*")]
+
+
+@pytest.mark.parametrize("owner_changes", [False, True])
+def test_a_site_comes_back_from_a_power_cut_without_a_rack(make_cluster, owner_changes):
+    cluster = make_cluster(restart_wait="1s")
+    keys = [cluster.key(shard) for shard in SHARDS]
+    wait_for_beats(cluster)
+    set_all(cluster, keys, "kept")
+    lost = cluster.rack(cluster.primary(0).rack)
+    cut_power(cluster)
+    for node in cluster.nodes if owner_changes else []:
+        subprocess.run(["chown", "-R", f"{os.getuid()}:{os.getgid()}", node.dir], check=True)
+
+    cluster.start([node for node in cluster.nodes if node not in lost])
+    assert [cluster.call("SET", key, "later", "GET", timeout=20) for key in keys] == ["kept"] * 3
+    cluster.start(lost)
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert not any("may be an older one" in node.log() for node in cluster.nodes)
+
+
+def test_a_single_node_comes_back_from_a_power_cut(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    for value in ("first", "second"):
+        wait_for_beats(cluster)
+        set_all(cluster, ["key"], value)
+        cut_power(cluster)
+        cluster.start()
+        assert cluster.call("GET", "key", timeout=10) == value
+    assert len(list(cluster.nodes[0].dir.glob("stamp-*"))) <= 2

@@ -1,0 +1,15 @@
+// Stories that show what each of the rules F1 to F4 is for.
+#pragma once
+
+namespace quorate::sim {
+
+void every_folder_is_put_back(unsigned lives);
+void a_shards_disks_are_put_back(unsigned lives_alone, bool answers_are_late);
+void a_copy_that_was_dropped_meets_copies_of_its_mates();
+void one_disk_is_put_back_unseen_and_comes_back_alone();
+void unsynced_logs_lose_power_and_a_machine();
+void two_dropped_copies_meet_voters_that_have_forgotten_it();
+void the_last_write_of_an_only_copy_is_damaged();
+void copied_voters_outwait_the_others();
+
+}  // namespace quorate::sim

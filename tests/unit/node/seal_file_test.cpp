@@ -1,0 +1,94 @@
+#include "node/bus/seal_file.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "base/time.h"
+#include "storage/segments.h"
+
+namespace quorate::node {
+namespace {
+
+using Match = cluster::FoundSeal::Match;
+
+class SealFileTest : public testing::Test {
+ protected:
+  SealFileTest() { std::filesystem::create_directories(root); }
+  ~SealFileTest() override { std::filesystem::remove_all(root); }
+
+  // One run, which writes a segment, saves its votes and seals, and calls `amid` before it does so again.
+  void run(const std::string& amid = "true") {
+    const Folder folder(root + "/n");
+    TwinFile votes(folder, "votes");
+    SealFile seal(folder, votes);
+    votes.load();
+    seal.load();
+    const std::string segment =
+        folder.path() + '/' + storage::Segment{++runs, runs, storage::RingId(1)}.name();
+    for (const char* state : {"first", "second"}) {
+      std::ofstream(segment, std::ios::app) << state;
+      votes.save(state);
+      seal.save(state);
+      if (state[0] == 'f') shell(amid);
+    }
+  }
+  cluster::FoundSeal find() {
+    const Folder folder(root + "/n");
+    TwinFile votes(folder, "votes");
+    votes.load();
+    return SealFile(folder, votes).load();
+  }
+  void shell(const std::string& command) {
+    std::this_thread::sleep_for(12ms);  // File times move in ticks of the kernel's clock.
+    ASSERT_EQ(std::system(("cd " + root + " && " + command).c_str()), 0) << command;
+  }
+
+  const std::string root = testing::TempDir() + "quorate-seal-" + std::to_string(::getpid());
+  std::uint64_t runs = 0;
+};
+
+TEST_F(SealFileTest, AFolderWithNoSealIsUnknown) {
+  EXPECT_EQ(find().match, Match::kUnknown);
+  EXPECT_FALSE(find().state);
+}
+
+TEST_F(SealFileTest, MatchesItsOwnFilesThroughRunsRenamesAndCompaction) {
+  for (int life = 0; life < 3; ++life) run();
+  shell("mv n away && mv away n && rm n/log-00000001-* && test $(ls n | grep -c stamp-) = 1");
+  EXPECT_EQ(find().match, Match::kYes);
+  EXPECT_EQ(find().state, "second");
+}
+
+TEST_F(SealFileTest, AChangeOfOwnerChangesOnlyTimesUntilTheNextSeal) {
+  run();
+  shell("chown -R $(id -u) n && chmod -R g+r n");
+  EXPECT_EQ(find().match, Match::kButForTimes);
+  run();
+  EXPECT_EQ(find().match, Match::kYes);
+}
+
+TEST_F(SealFileTest, ExposesEachWayOfPuttingACopyBack) {
+  struct Way {
+    const char* command;
+    Match within_a_run;  // After a further run, none matches.
+  };
+  for (const auto& [command, within_a_run] :
+       {Way{"rm -r n && cp -a b n", Match::kNo}, Way{"rm -r n && mv b n", Match::kNo},
+        Way{"tar -C b -c . | tar -C n -x", Match::kNo}, Way{"cp -a b/. n", Match::kButForTimes},
+        Way{"cp -r b/. n", Match::kButForTimes}, Way{"rm n/log-* && cp -a b/log-* n", Match::kNo},
+        Way{"cp b/votes.* n", Match::kNo}}) {
+    for (const bool further_run : {false, true}) {
+      shell("rm -rf n b");
+      run("cp -a n b");
+      if (further_run) run();
+      shell(command);
+      EXPECT_EQ(find().match, further_run ? Match::kNo : within_a_run) << command << ' ' << further_run;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace quorate::node
