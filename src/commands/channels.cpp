@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "commands/arguments.h"
+#include "messaging/frames.h"
 
 namespace quorate::commands {
 namespace {
@@ -91,18 +92,22 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
                     MessageId id, Instant published_at) {
   resp::Buffer encoded;
   resp::Writer(encoded).bulks(message);
-  std::array<resp::Buffer, 2> with_ids;
+  std::array<resp::Buffer, 3> with_ids;
   for (Session* session : subscribers) {
     // A gateway's client may have subscribed long before its link did.
     if (published_at < session->subscriptions->since && !(session->gateway && id.has_place())) continue;
     if (id.origin != 0) host_.guard_message(*session);
     if (session->gateway && id.origin != 0) {
-      resp::Buffer& with_id = with_ids[session->hears_turns];
+      constexpr std::size_t kSizes[] = {offsetof(MessageId, turn), sizeof(MessageId), sizeof(Trailer)};
+      const std::size_t form = !session->hears_turns                          ? 0
+                               : session->gateway_level < kThirdProtocolLevel ? 1
+                                                                              : 2;
+      resp::Buffer& with_id = with_ids[form];
       if (resp::Writer writer(with_id, resp::Protocol::kResp3); with_id.empty()) {
+        const Trailer trailer{id, messaging::age_of(published_at, host_.clock())};
         writer.push(message.size() + 1);
         for (const std::string_view part : message) writer.bulk(part);
-        writer.bulk({reinterpret_cast<const char*>(&id),
-                     session->hears_turns ? sizeof id : offsetof(MessageId, turn)});
+        writer.bulk({reinterpret_cast<const char*>(&trailer), kSizes[form]});
       }
       outlet_.push(*session, with_id.view());
       continue;

@@ -36,6 +36,12 @@ struct MessageId {
   Turn turn;
 };
 
+// The last element of a classic message on a gateway's link. A link of protocol level 2 gets only the id.
+struct Trailer {
+  MessageId id;
+  std::uint64_t age_micros = 0;  // At least.
+};
+
 // By then every gateway that is in touch has moved its subscribers to a slot's new owner.
 inline constexpr Duration kTimeToFollow = 5s;
 

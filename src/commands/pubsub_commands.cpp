@@ -106,6 +106,13 @@ void heard(Call& call) {
     call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *epochs, *mark)));
 }
 
+void covered(Call& call) {
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
+  const std::optional<Places> places = call.executor.host().covered(call[3], call.is(2, "psubscribe"));
+  if (!places) return call.fail("ERR Messages have no places below protocol level 3");
+  call.reply.bulk({reinterpret_cast<const char*>(places->data()), sizeof *places});
+}
+
 constexpr Flags kListening = kNoScript | kSubscribed;
 constexpr Group kPubsubGroup = Group::kPubSub;
 constexpr Command kPubsubCommands[] = {
@@ -127,6 +134,9 @@ constexpr Command kPubsubCommands[] = {
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
     {"spublish", 3, kFast | kChannels | kRouted | kPublishes, kPubsubGroup, kOneKey,
      publish<Message::Reach::kShard>, "channel message", "Sends a message to a shard channel's subscribers."},
+    {"gateway|covered", 4, kNoScript | kNoMulti | kNoAuth, Group::kConnection, kNoKeys, covered,
+     "SUBSCRIBE|PSUBSCRIBE name",
+     "For gateways: gives the place in each lane up to which this node has sent the name's messages."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
     {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard,

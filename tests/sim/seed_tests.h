@@ -15,13 +15,16 @@ void expect_every_rule_kept(const auto& run_trial, unsigned long last) {
   const char* const chosen = std::getenv("SEEDS");
   if (chosen != nullptr && std::sscanf(chosen, "%lu-%lu", &first, &last) == 1) last = first;
   std::size_t operations = 0;
+  std::uint64_t fingerprint = 0;
   for (unsigned long seed = first; seed <= last; ++seed) {
     const auto result = run_trial(seed, first == last ? Detail::kCommands : Detail::kSilent);
     operations += result.operations;
+    fingerprint += result.fingerprint;
     if (result.violation)
       ADD_FAILURE() << "SEEDS=" << seed << ": " << result.violation->kind << ": " << result.violation->detail;
   }
-  fmt::print("{} operations\n", operations);
+  // A change that is meant to alter no behaviour must leave this line as it is.
+  fmt::print("{} operations, fingerprint {:016x}\n", operations, fingerprint);
   for (const auto& [probe, visits] : probes())
     EXPECT_TRUE(visits > 0 || chosen != nullptr) << "never reached: " << probe;
 }

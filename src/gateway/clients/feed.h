@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 
 #include "gateway/clients/subscriber.h"
 
@@ -10,7 +11,6 @@ namespace quorate::gateway {
 inline constexpr std::string_view kSubscribe[] = {"subscribe", "psubscribe", "ssubscribe"};
 inline constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
 inline constexpr Duration kLongestFeedPause = 250ms;
-inline constexpr Duration kOverlap = 1s;
 // For an answer that would show that a subscription has no gap, or for a link that it cannot do without.
 inline constexpr Duration kFeedPatience = 2s;
 
@@ -31,14 +31,6 @@ inline std::optional<Slot> slot_of(const std::pair<ChannelKind, std::string>& ke
   return tagged || kind == ChannelKind::kShard ? std::optional(key_slot(name)) : std::nullopt;
 }
 
-inline commands::Lanes lanes_of(const std::pair<ChannelKind, std::string>& key) {
-  return key.first == ChannelKind::kPattern ? commands::kAllLanes : 1 << commands::lane_of(key.second);
-}
-
-inline constexpr auto is_unproven = [](const auto& placed) {
-  return placed.second.confirmed() && !placed.second.whole;
-};
-
 // Each command on it names one channel, and so has one reply.
 class Subscriber::Feed final : public Link {
  public:
@@ -47,17 +39,9 @@ class Subscriber::Feed final : public Link {
     bool subscribes;
     bool logs_in = false;
     bool for_run = false;
-    bool whether_caught_up = false;
+    bool for_places = false;
     bool whether_late = false;
     std::optional<Slot> after_events_of;
-  };
-
-  struct Round {
-    Instant since;
-    commands::Lanes lanes = 0;
-    std::int64_t mark = 0;  // The node's name for `since`.
-    int answers = 0;
-    bool asking = false;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
@@ -103,21 +87,9 @@ class Subscriber::Feed final : public Link {
     request({"GATEWAY", "RUN"}, {.for_run = true});
   }
 
-  // Its node has a round at a time, and is asked until that ends.
-  void ask_to_catch_up(commands::Lanes lanes) {
-    if (!ready() || round.asking) return;
-    if (round.mark == 0) round = {.since = subscriber_.dialler_.host.now()};
-    round.lanes |= lanes;
-    round.asking = true;
-    // A node that is cut off would catch up with the hubs of an old map, such as itself.
-    std::int64_t epochs = 0;
-    for (std::size_t lane = 0; lane < commands::kMessageLanes; ++lane) {
-      const ShardIndex hub = subscriber_.map_.owner(commands::slot_of_hub(lane));
-      if ((round.lanes >> lane & 1) != 0 && hub != kNoShard) epochs += subscriber_.map_[hub].epoch;
-    }
-    request(
-        {"GATEWAY", "HEARD", std::to_string(round.lanes), std::to_string(epochs), std::to_string(round.mark)},
-        {.whether_caught_up = true});
+  void ask_for_places(const Key& key) {
+    request({"GATEWAY", "COVERED", kSubscribe[index_of(key.first)], key.second},
+            {.key = key, .for_places = true});
   }
 
   // The subscription has just come to this node, which may have had events for it already.
@@ -129,7 +101,6 @@ class Subscriber::Feed final : public Link {
   std::deque<Asked> asked;
   std::int64_t run = 0;  // Its node's.
   bool questioned = false;
-  Round round;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   bool wanted = true;
   std::multiset<Slot> owes_events_of;  // Its node has ceased to serve them, and has not answered since.

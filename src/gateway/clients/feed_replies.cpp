@@ -5,11 +5,6 @@
 #include "resp/errors.h"
 
 namespace quorate::gateway {
-namespace {
-
-constexpr int kQuickAnswers = 8;  // In a round. It then asks less and less often.
-
-}  // namespace
 
 void Subscriber::take(Feed& feed, std::string_view reply) {
   std::string_view left = reply;
@@ -22,13 +17,12 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                              : tokens[1].text == "smessage" ? ChannelKind::kShard
                                                             : ChannelKind::kPlain;
     const auto entry = entries_.find({kind, std::string(tokens[2].text)});
-    // Its command may yet fail, and the client would then take the message for a later command's reply.
-    const bool early = entry != entries_.end() && awaited_ > 0 && entry->second.command == command_;
-    if (entry == entries_.end() || early) return;
+    if (entry == entries_.end()) return;
     const bool has_left = feed.leaving.contains(entry->first);
     if (has_left || entry->second.feeds.contains(&feed)) {
       const std::string_view elements = reply.substr(reply.find('\n') + 1);
       const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
+      if (!has_id && is_early(entry->second)) return;
       resp::Token channel = tokens[2];
       if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
       // A former primary's messages must not follow the new one's.
@@ -59,13 +53,6 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     if (owed != feed.owes_events_of.end()) feed.owes_events_of.erase(owed);
     return;
   }
-  if (asked.whether_caught_up) {
-    Feed::Round& round = feed.round;
-    round.asking = false;
-    round.mark = tokens[0].integer;
-    if (round.mark == 0) return note_catching_up(feed, round.lanes, round.since);
-    return ++round.answers < kQuickAnswers ? feed.ask_to_catch_up(0) : retry_soon();
-  }
   if (asked.for_run) {
     feed.questioned = false;
     feed.run = tokens[0].integer;
@@ -74,7 +61,12 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     return;
   }
   const auto entry = entries_.find(asked.key);
-  if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
+  if (entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
+  if (asked.for_places) {
+    take_places(asked.key, entry->second, entry->second.feeds[&feed], error ? "" : tokens[0].text);
+    return settle(entry->second, feed.heard_at()) ? user_.on_subscribed("") : void();
+  }
+  if (!asked.subscribes) return;
 
   // That node closes the link, and a spare can wait for a seat.
   if (error && tokens[0].text == kFull && !entry->second.feeds[&feed].needed) return;
@@ -88,24 +80,26 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   pause_ = {};
   Placement& placement = entry->second.feeds[&feed];
   // It has left this node and come back before the first answer, so its backlog would come again.
-  if (asked.key.first == ChannelKind::kShard && placement.confirmed() && !entry->second.awaited)
+  if (asked.key.first == ChannelKind::kShard && placement.confirmed && !entry->second.awaited)
     return user_.on_subscription_broken();
   // Its node may have restarted and taken over again since the placement was made.
   const ShardIndex owner = map_.owner(key_slot(asked.key.second));
   entry->second.epoch =
       owner != kNoShard && map_[owner].primary == feed.node() ? map_[owner].epoch : placement.epoch;
-  discard_held(entry->second, placement);
-  placement.leads_at = feed.heard_at() + kOverlap;
-  placement.caught_up_at = kNever;
-  // It names the feed's held messages.
-  const auto ties = [&](const auto& other) {
-    return other.first != &feed && other.second.leads_at == placement.leads_at;
-  };
-  while (std::ranges::any_of(entry->second.feeds, ties)) placement.leads_at += 1us;
-  placement.whole = entry->second.awaited || !is_everywhere(asked.key);
+  // What it brought before this answer may be from an earlier subscription, which has ended since.
+  discard_held(placement);
+  if (placement.asking) {
+    for (Feed::Asked& later : feed.asked) later.for_places &= later.key != asked.key;
+  }
+  placement.confirmed = true;
+  placement.start = {};
+  placement.asking = placement.located = false;
+  // A subscription to events is held at every node, and a classic message seldom matches it.
+  placement.joined = entry->second.awaited && !is_everywhere(asked.key) ? commands::kAllLanes : 0;
+  for (auto& [other, each] : entry->second.feeds) each.answers = 0;
   if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
     feed.ask_whether_late(asked.key);
-  prove(entry->second, lanes_of(asked.key));
+  locate_feeds(asked.key, entry->second);
   ask_why_cut_short(asked.key, entry->second);
   if (settle(entry->second, feed.heard_at())) user_.on_subscribed("");
 }

@@ -11,21 +11,22 @@ void Subscriber::note_break(Feed& feed) {
   abandon_leaving(feed);
   for (auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
-    if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
+    if (placement == entry.feeds.end() || !placement->second.confirmed) continue;
     entry.cut_short |= key.first == ChannelKind::kShard;
     if (const auto slot = placement->second.events_of) lost_events_.emplace(feed.node(), *slot);
-    const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
+    const auto covers = [&, lanes = entry.lanes](const auto& other) {
+      return other.first != &feed && other.second.is_whole(lanes);
+    };
     if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
       return user_.on_subscription_broken();
-    if (is_everywhere(key) ? entry.is_owed_by(placement->second) : placement->second.needed)
-      suspects_.emplace(feed.node(), feed.run);
+    if (!is_everywhere(key) && placement->second.needed) suspects_.emplace(feed.node(), feed.run);
   }
 }
 
 // The answer comes behind them.
 void Subscriber::await_last_events(Feed& feed, Placement& placement) {
   const std::optional<Slot> slot = std::exchange(placement.events_of, {});
-  if (!slot || !placement.confirmed() || !feed.ready()) return;
+  if (!slot || !placement.confirmed || !feed.ready()) return;
   feed.owes_events_of.insert(*slot);
   feed.request({"GATEWAY", "RUN"}, {.after_events_of = slot});
 }
@@ -56,36 +57,9 @@ void Subscriber::abandon_leaving(Feed& feed) {
 // Only a failure excuses the loss of a primary's last messages.
 void Subscriber::ask_why_cut_short(const Key& key, Entry& entry) {
   for (const auto& [feed, placement] : entry.feeds) {
-    if (placement.confirmed() && feed->ready() && std::exchange(entry.cut_short, false) && !entry.awaited)
+    if (placement.confirmed && feed->ready() && std::exchange(entry.cut_short, false) && !entry.awaited)
       feed->request({"GATEWAY", "HANDED", std::to_string(key_slot(key.second))}, {.whether_late = true});
   }
-}
-
-// What a new feed has missed has passed the hubs once its node has caught up with them. A whole feed has
-// brought it once its own node has done so after that.
-void Subscriber::prove(const Entry& entry, commands::Lanes lanes) {
-  for (const auto& young : entry.feeds) {
-    if (!is_unproven(young)) continue;
-    for (const auto& [feed, placement] : entry.feeds) {
-      if (young.second.caught_up_at == kNever ? feed == young.first : placement.whole)
-        feed->ask_to_catch_up(lanes);
-    }
-  }
-}
-
-void Subscriber::note_catching_up(Feed& feed, commands::Lanes lanes, Instant since) {
-  commands::Lanes next = 0;  // So that one round serves for all that are left.
-  for (auto& [key, entry] : entries_) {
-    const auto own = entry.feeds.find(&feed);
-    if (own == entry.feeds.end() || std::ranges::none_of(entry.feeds, is_unproven)) continue;
-    next |= lanes_of(key);
-    if ((lanes_of(key) & ~lanes) != 0) continue;
-    if (own->second.leads_at <= since + kOverlap)
-      own->second.caught_up_at = std::min(own->second.caught_up_at, feed.heard_at());
-    for (auto& [other, placement] : entry.feeds)
-      placement.whole |= own->second.whole && placement.caught_up_at <= since;
-  }
-  for (const auto& [key, entry] : entries_) prove(entry, next);
 }
 
 // It dials each until that answers, or has failed.

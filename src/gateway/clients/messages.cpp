@@ -1,120 +1,146 @@
-// How a subscriber makes one stream of the messages that its feeds bring, with no repeat and no gap.
+// How a subscriber makes one stream of the classic messages that its feeds bring, with no repeat and no gap.
+// Every node has a lane's messages in the same order, each with its place. A feed joins a lane once the
+// client has got as far as the feed's start, and from then on its messages and its node's places advance the
+// client's.
 #include <algorithm>
 
 #include "base/testing.h"
-#include "gateway/clients/subscriber.h"
+#include "gateway/clients/feed.h"
 
 namespace quorate::gateway {
 namespace {
 
-constexpr std::size_t kMaxOrigins = 16384;
-constexpr std::size_t kMaxHeldBytes = 8 << 20;
+using messaging::Lane;
 
-// Takes the last element off. A node of an earlier release leaves the turn out.
-commands::MessageId take_id(std::string_view& elements, std::int64_t count) {
+constexpr std::size_t kMaxHeldBytes = 8 << 20;
+constexpr Duration kLongestHold = 6s;
+constexpr int kQuickAnswers = 8;  // A node is then asked less and less often.
+
+commands::Trailer take_trailer(std::string_view& elements, std::int64_t count) {
   std::string_view left = elements;
   resp::Token token;
   while (--count > 0) resp::read_token(left, token);
   elements.remove_suffix(left.size());
   resp::read_token(left, token);
-  commands::MessageId id;
-  token.text.copy(reinterpret_cast<char*>(&id), sizeof id);
-  return id;
+  commands::Trailer trailer;
+  token.text.copy(reinterpret_cast<char*>(&trailer), sizeof trailer);
+  return trailer;
 }
 
 }  // namespace
 
-Instant Subscriber::Entry::lead(Instant now) const {
-  Instant oldest = kNever;
-  Instant unproven = kNever;
-  for (const auto& [feed, placement] : feeds) {
-    oldest = std::min(oldest, placement.leads_at);
-    if (placement.confirmed() && !placement.whole && now < placement.leads_at + commands::kTimeToFollow)
-      unproven = std::min(unproven, placement.leads_at);
-  }
-  return std::min(std::max(now, oldest), unproven - 1us);
+bool Subscriber::Entry::has_whole_feed() const {
+  return std::ranges::any_of(feeds, [&](const auto& placed) { return placed.second.is_whole(lanes); });
 }
 
-bool Subscriber::Entry::is_owed_by(const Placement& placement) const {
-  return std::ranges::any_of(
-      heard, [&](const auto& each) { return each.second.owed && placement.leads_at < each.second.youngest; });
-}
-
-Subscriber::Stream& Subscriber::stream_of(Entry& entry, const Message& message) {
-  if (entry.heard.size() > kMaxOrigins) bytes_ -= kOverhead * std::exchange(entry.heard, {}).size();
-  const auto [stream, fresh] = entry.heard.try_emplace({message.id.origin, message.lane});
-  if (fresh) bytes_ += kOverhead;
-  return stream->second;
-}
-
-// The last element is the message's id.
 void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                               std::string_view elements) {
-  const Placement& placement = entry.feeds.at(&feed);
-  if (!placement.confirmed()) return;
-  const Message message{take_id(elements, count), commands::lane_of(channel), count - 1,
+  const auto placed = entry.feeds.find(&feed);
+  if (placed == entry.feeds.end() || !placed->second.confirmed) return;
+  Placement& placement = placed->second;
+  const auto [id, age_micros] = take_trailer(elements, count);
+  const Instant now = dialler_.host.now();
+  const Message message{id, now - Duration(age_micros), commands::lane_of(channel), count - 1,
                         std::hash<std::string_view>()(channel)};
-  const std::uint64_t number = message.id.number;
-  if (Stream& stream = stream_of(entry, message); placement.leads_at > stream.youngest) {
-    const bool has_elders = entry.lead(Instant::min()) < placement.leads_at;
-    stream = {stream.latest, placement.leads_at, number, has_elders && number > stream.latest};
-  } else if (placement.leads_at < stream.youngest && number >= stream.first) {
-    stream.owed = false;
+  // Below protocol level 3 messages have no places, and only one feed's count.
+  if (!id.has_place()) {
+    const auto counts = [&](const auto& each) { return each.second.is_whole(entry.lanes); };
+    if (std::ranges::find_if(entry.feeds, counts) == placed) deliver(entry, message, elements);
+    return;
   }
-  const Instant lead = held_bytes_ > kMaxHeldBytes ? kNever : entry.lead(dialler_.host.now());
-  release_held(entry, lead);
-  if (placement.leads_at <= lead) {
-    let_lead(entry, placement.leads_at, message);
-    return deliver(entry, message, elements);
-  }
-  if (number <= stream_of(entry, message).latest) return;
-  entry.held.emplace(placement.leads_at, std::pair(message, std::string(elements)));
-  held_bytes_ += elements.size() + kOverhead;
-  due_ = std::min(due_, placement.leads_at);
-}
-
-// If the older feeds have not caught up with its start, what they still bring would be dropped as late.
-void Subscriber::let_lead(Entry& entry, Instant leads_at, const Message& message) {
-  if (message.id.number <= stream_of(entry, message).latest) return;
-  for (const auto& [feed, placement] : entry.feeds) {
-    if (placement.leads_at == leads_at && !placement.whole) user_.on_subscription_broken();
-  }
-}
-
-// They could pass messages that only the older feeds have, which will bring these too.
-void Subscriber::discard_held(Entry& entry, const Placement& gone) {
-  if (gone.whole) return;
-  while (const auto held = entry.held.extract(gone.leads_at))
-    held_bytes_ -= held.mapped().second.size() + kOverhead;
-}
-
-void Subscriber::release_held(Entry& entry, Instant lead) {
-  while (!entry.held.empty() && entry.held.begin()->first <= lead) {
-    let_lead(entry, entry.held.begin()->first, entry.held.begin()->second.first);
-    const auto [message, elements] = std::move(entry.held.extract(entry.held.begin()).mapped());
-    held_bytes_ -= elements.size() + kOverhead;
+  if (messaging::has_lane(placement.joined, message.lane) || QUORATE_BROKEN("P2_feed_joins")) {
     deliver(entry, message, elements);
+  } else {
+    std::optional<messaging::Place>& start = placement.start[message.lane];
+    start = std::min(start.value_or(id.place()), id.place());
+    placement.held.push_back({message, std::string(elements), now});
+    held_bytes_ += elements.size() + kOverhead;
+    if (held_bytes_ > kMaxHeldBytes) user_.on_subscription_broken();
+    due_ = std::min(due_, now + kLongestHold);
   }
-  if (!entry.held.empty()) due_ = std::min(due_, entry.held.begin()->first);
+  join_feeds(entry);
+}
+
+// A new feed is asked where it has started, and then the whole ones how far they have got.
+void Subscriber::locate_feeds(const Key& key, Entry& entry) {
+  if (!is_everywhere(key)) return;
+  const bool joining = std::ranges::any_of(entry.feeds, [&](const auto& placed) {
+    return !placed.second.is_whole(entry.lanes) && placed.second.located &&
+           std::ranges::any_of(placed.second.start, [](const auto& start) { return start.has_value(); });
+  });
+  for (auto& [feed, placement] : entry.feeds) {
+    const bool wanted = !placement.located || (joining && placement.is_whole(entry.lanes));
+    if (wanted && placement.confirmed && feed->ready() && !std::exchange(placement.asking, true))
+      feed->ask_for_places(key);
+  }
+  if (joining) retry_soon();
+}
+
+// The answer comes behind all of the node's messages up to those places. It is empty below protocol level 3.
+void Subscriber::take_places(const Key& key, Entry& entry, Placement& placement, std::string_view places) {
+  if (!std::exchange(placement.asking, false)) return;
+  placement.located = true;
+  if (places.size() != sizeof(commands::Places)) {
+    if (entry.awaited && placement.needed && !entry.has_whole_feed()) placement.joined = commands::kAllLanes;
+    return;
+  }
+  const auto reached = load<commands::Places>(places.data());
+  for (Lane lane = 0; lane < reached.size(); ++lane) {
+    // A client that still waits for its confirmation is owed nothing.
+    if (entry.awaited || messaging::has_lane(placement.joined, lane))
+      entry.heard[lane].advance(reached[lane]);
+    placement.start[lane] = std::min(placement.start[lane].value_or(reached[lane]), reached[lane]);
+  }
+  join_feeds(entry);
+  if (++placement.answers < kQuickAnswers) locate_feeds(key, entry);
+}
+
+// What one feed has held may take the client as far as another's start.
+void Subscriber::join_feeds(Entry& entry) {
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (auto& [feed, placement] : entry.feeds) {
+      if (placement.is_whole(entry.lanes)) continue;
+      const commands::Lanes before = placement.joined;
+      for (Lane lane = 0; lane < entry.heard.size(); ++lane) {
+        const std::optional<messaging::Place>& start = placement.start[lane];
+        if (start && (entry.heard[lane].joint_with(*start) != messaging::GapDetector::Joint::kGap ||
+                      QUORATE_BROKEN("P2_feed_gap")))
+          placement.joined |= 1 << lane;
+      }
+      if (placement.joined == before) continue;
+      moved = true;
+      std::erase_if(placement.held, [&, joined = placement.joined](const Held& held) {
+        if (!messaging::has_lane(joined, held.message.lane)) return false;
+        held_bytes_ -= held.elements.size() + kOverhead;
+        return deliver(entry, held.message, held.elements), true;
+      });
+    }
+  }
+}
+
+void Subscriber::discard_held(Placement& gone) {
+  for (const Held& held : std::exchange(gone.held, {})) held_bytes_ -= held.elements.size() + kOverhead;
+}
+
+void Subscriber::close_if_held_too_long(const Entry& entry, Instant now) {
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (placement.held.empty()) continue;
+    const Instant until = placement.held.front().since + kLongestHold;
+    now >= until ? user_.on_subscription_broken() : void(due_ = std::min(due_, until));
+  }
 }
 
 void Subscriber::deliver(Entry& entry, const Message& message, std::string_view elements) {
   const commands::MessageId id = message.id;
-  const auto before = entry.heard_before->find(id.origin);
-  if (before != entry.heard_before->end() && id.number <= before->second) return;
-  Stream& stream = stream_of(entry, message);
-  if (id.number > stream.skipped_after && id.number < stream.first) return user_.on_subscription_broken();
-  if (id.number <= stream.latest && !QUORATE_BROKEN("late_message")) return;
+  if (id.has_place() && !entry.heard[message.lane].advance(id.place()) && !QUORATE_BROKEN("late_message"))
+    return;
+  if (is_early(entry) || (!messaging::has_lane(entry.begun, message.lane) && message.made_at < entry.since))
+    return;
+  entry.begun |= 1 << message.lane;
   bytes_ -= entry.order.bytes();
   const bool in_order = entry.order.admit(message.channel, id.turn);
   bytes_ += entry.order.bytes();
-  if (!in_order) return user_.on_subscription_broken();
-  if (stream.owed && id.number == stream.first) stream.skipped_after = stream.latest;
-  stream.latest = id.number;
-  if (heard_.size() > kMaxOrigins) heard_.clear();
-  heard_[id.origin] = std::max(heard_[id.origin], id.number);
-  copy_of_heard_.reset();
-  user_.on_message(message.count, elements);
+  in_order ? user_.on_message(message.count, elements) : user_.on_subscription_broken();
 }
 
 }  // namespace quorate::gateway

@@ -10,11 +10,6 @@ namespace {
 constexpr Duration kKeepUnusedFeed = 1s;
 constexpr Duration kWaitForSpares = 50ms;
 
-constexpr auto is_whole = [](const auto& placed) { return placed.second.whole; };
-constexpr auto is_needed_and_whole = [](const auto& placed) {
-  return placed.second.needed && placed.second.whole;
-};
-
 }  // namespace
 
 bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) const {
@@ -46,8 +41,9 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
   }
   entry->second.command = command_;
   entry->second.awaits_spares_until = now + kWaitForSpares;
-  if (!copy_of_heard_) copy_of_heard_ = std::make_shared<Heard>(heard_);
-  entry->second.heard_before = copy_of_heard_;
+  entry->second.since = now;
+  if (kind != ChannelKind::kShard)
+    entry->second.lanes = messaging::lanes_of(name, kind == ChannelKind::kPattern);
   due_ = std::min(due_, deadline_);
   place(entry->first, entry->second, now);
   return true;
@@ -57,10 +53,9 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   const auto entry = entries_.find({kind, std::string(name)});
   if (entry == entries_.end()) return false;
   --counts_[index_of(kind)];
-  bytes_ -= name.size() + kOverhead * (1 + entry->second.heard.size()) + entry->second.order.bytes();
+  bytes_ -= name.size() + kOverhead + entry->second.order.bytes();
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
-  for (const auto& [at, held] : entry->second.held) held_bytes_ -= held.second.size() + kOverhead;
   entries_.erase(entry);
   due_ = std::min(due_, dialler_.host.now() + kKeepUnusedFeed);
   return true;
@@ -145,14 +140,14 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     feed->wanted = true;
     if (!feed->ready()) due_ = std::min(due_, now + kLongestFeedPause);
     if (kept.contains(feed.get())) continue;
-    const auto old = entry.feeds.extract(feed.get());
-    Placement& placement = kept[feed.get()] = old ? old.mapped() : Placement();
+    auto old = entry.feeds.extract(feed.get());
+    Placement& placement = kept[feed.get()] = old ? std::move(old.mapped()) : Placement();
     placement.needed = needed;
     if (placement.events_of != events_of) await_last_events(*feed, placement);
     placement.events_of = events_of;
     has_spares_ |= !needed;
     if (!old) feed->ask(key, true);
-    if (key.first != ChannelKind::kShard || placement.confirmed()) continue;
+    if (key.first != ChannelKind::kShard || placement.confirmed) continue;
     if (!old) placement.epoch = map_[map_.owner(key_slot(key.second))].epoch;
     if (!entry.awaited) feed->set_moving(true);
   }
@@ -165,26 +160,25 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   for (auto& [feed, placement] : entry.feeds) {
     await_last_events(*feed, placement);
     const bool owes_events = is_of_events(key.first, key.second) && !feed->owes_events_of.empty();
-    if ((key.first != ChannelKind::kShard && !owes_events) || !placement.confirmed()) continue;
+    if ((key.first != ChannelKind::kShard && !owes_events) || !placement.confirmed) continue;
     feed->leaving.insert(key);
     entry.moved_on = false;
   }
   withdraw(key, entry);
   entry.feeds = std::move(kept);
-  prove(entry, lanes_of(key));
+  locate_feeds(key, entry);
   entry.placed = complete && !entry.feeds.empty();
   if (!entry.placed) retry_soon();
   if (entry.awaited && now < entry.awaits_spares_until) due_ = std::min(due_, entry.awaits_spares_until);
 }
 
-// Its old feeds stay until the new one leads and they have caught up with it. One at a node that has left the
-// map stays only if no other is whole, since it could bring its last messages late. Some whole feed must be
-// at work throughout.
+// Its old feeds stay until the new ones are whole. One at a node that has left the map stays only if no other
+// is whole. Some whole feed must be at work throughout.
 void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant now) {
-  const auto is_new = [&](const auto& placed) {
-    return placed.second.needed && now < placed.second.leads_at && !is_short_of_links();
+  const auto is_whole = [&](const auto& placed) { return placed.second.is_whole(entry.lanes); };
+  const auto is_needed_and_whole = [&](const auto& placed) {
+    return placed.second.needed && is_whole(placed);
   };
-  const auto owes = [&](const auto& placed) { return entry.is_owed_by(placed.second); };
   const auto keep = [&](const auto& suits) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
@@ -196,10 +190,9 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
     }
   };
   const bool arrived = std::ranges::any_of(kept, is_needed_and_whole);
-  if (!complete || !arrived || std::ranges::any_of(kept, is_unproven) || std::ranges::any_of(kept, is_new) ||
-      std::ranges::any_of(entry.feeds, owes)) {
+  if (!complete || !arrived) {
     keep([&](const auto& old) {
-      return old.second.confirmed() && std::ranges::binary_search(map_.nodes(), old.first->node());
+      return is_whole(old) && std::ranges::binary_search(map_.nodes(), old.first->node());
     });
   }
   const bool stranded = std::ranges::none_of(kept, is_whole);
@@ -208,7 +201,7 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
   if (arrived || entry.awaited) return;
   bool covered = false;
   for (const auto& [feed, placement] : kept) {
-    if (!placement.whole) continue;
+    if (!placement.is_whole(entry.lanes)) continue;
     feed->ask_for_run();
     covered |= !feed->is_silent(now);
   }
@@ -217,17 +210,17 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
 }
 
 void Subscriber::withdraw(const Key& key, Entry& entry) {
-  for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) {
+  for (auto& [feed, placement] : std::exchange(entry.feeds, {})) {
     feed->ask(key, false);
-    discard_held(entry, placement);
+    discard_held(placement);
   }
 }
 
 void Subscriber::drop(Entry& entry, Feed& feed) {
-  const auto gone = entry.feeds.extract(&feed);
+  auto gone = entry.feeds.extract(&feed);
   if (!gone) return;
   if (gone.mapped().needed) entry.placed = false;
-  discard_held(entry, gone.mapped());
+  discard_held(gone.mapped());
 }
 
 void Subscriber::take_up(Feed& feed) {
@@ -239,9 +232,13 @@ void Subscriber::take_up(Feed& feed) {
 
 bool Subscriber::settle(Entry& entry, Instant now) {
   const auto is_pending = [&](const auto& placed) {
-    return !placed.second.confirmed() && (placed.second.needed || now < entry.awaits_spares_until);
+    const Placement& placement = placed.second;
+    const bool ready = placement.confirmed && (placement.located || placement.is_whole(entry.lanes));
+    return !ready && (placement.needed || now < entry.awaits_spares_until);
   };
   if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, is_pending)) return false;
+  // A spare that was whole may have been lost meanwhile.
+  if (!entry.has_whole_feed()) return user_.on_subscription_broken(), false;
   entry.awaited = false;
   if (--awaited_ == 0) deadline_ = kNever;
   return awaited_ == 0;
@@ -263,7 +260,7 @@ void Subscriber::place_all(Instant now) {
   bool subscribed = false;
   for (auto& [key, entry] : entries_) {
     place(key, entry, now);
-    release_held(entry, entry.lead(now));
+    close_if_held_too_long(entry, now);
     subscribed |= settle(entry, now);
   }
   question_suspects(now);

@@ -1,14 +1,16 @@
 // One client's subscriptions. It holds them on links of its own, and makes them again wherever their node has
 // been replaced. One that any node can serve is held at two, so that it misses nothing while either moves.
+// It is closed unless, at every moment, one of those links is known to go on from the last message that it
+// had.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <set>
 
 #include "commands/publisher_order.h"
 #include "gateway/core/directory.h"
+#include "messaging/gap_detector.h"
 
 namespace quorate::gateway {
 
@@ -79,49 +81,46 @@ class Subscriber {
     bool needed;  // The client waits for its confirmation.
     std::optional<Slot> events_of;
   };
+  struct Message {
+    commands::MessageId id;
+    Instant made_at;  // Or earlier.
+    messaging::Lane lane;
+    std::int64_t count;
+    std::size_t channel;  // Its hash.
+  };
+  struct Held {
+    Message message;
+    std::string elements;
+    Instant since;
+  };
   struct Placement {
+    // In each of these lanes, the client has had all that came before the feed's start.
+    bool is_whole(commands::Lanes lanes) const { return (lanes & ~joined) == 0; }
+
     bool needed = false;
-    // A feed joins a stream of messages midway. If it got ahead of an older feed at once, what only that one
-    // has would be dropped as late. So its messages are held until this time, or until it is the oldest.
-    Instant leads_at = kNever;
-    // The client has all that came before its start. Either it was still waiting then, or this feed's node
-    // caught up with the hubs, and then a whole feed's did.
-    bool whole = false;
-    Instant caught_up_at = kNever;
+    bool confirmed = false;
+    commands::Lanes joined = 0;
+    // A feed joins each lane midway, no later than this. Its messages are held until the others have got
+    // there.
+    std::array<std::optional<messaging::Place>, commands::kMessageLanes> start;
+    std::vector<Held> held;
+    bool asking = false;            // How far its node has got.
+    int answers = 0;                // To that, since a feed began.
+    bool located = false;           // It has had one.
     std::optional<Slot> events_of;  // One of its node's slots, if it is needed for their events.
     std::int64_t epoch = 0;         // Of its slot's shard, when it was made.
-
-    bool confirmed() const { return leads_at != kNever; }
   };
   // An order by address would differ between runs of the simulator.
   struct OldestFirst {
     bool operator()(const Feed* left, const Feed* right) const;
   };
   using Placements = std::map<Feed*, Placement, OldestFirst>;
-  struct Message {
-    commands::MessageId id;
-    std::size_t lane;
-    std::int64_t count;
-    std::size_t channel;  // Its hash.
-  };
-  using Heard = std::map<std::uint64_t, std::uint64_t>;  // The highest number of a message, by its origin.
-  // One origin's messages in one lane. Their numbers rise, but not by one, so no number shows a gap.
-  struct Stream {
-    std::uint64_t latest = 0;           // That the client has had.
-    Instant youngest = Instant::min();  // The `leads_at` of the last feed that began to bring them,
-    std::uint64_t first = 0;            // and its first.
-    bool owed = false;                  // The older feeds have yet to get that far.
-    std::uint64_t skipped_after =
-        UINT64_MAX;  // What `latest` was, if the client had `first` before they did.
-  };
   struct Entry {
-    // Whether that feed may have messages to bring from before a younger one's start.
-    bool is_owed_by(const Placement& placement) const;
-    // Feeds whose `leads_at` is no later than this may deliver.
-    Instant lead(Instant now) const;
+    bool has_whole_feed() const;
 
-    Placements feeds;     // It has been asked for on those that are ready.
-    bool placed = false;  // It has every feed that it needs.
+    commands::Lanes lanes = 0;  // That can bring it messages.
+    Placements feeds;           // It has been asked for on those that are ready.
+    bool placed = false;        // It has every feed that it needs.
     bool awaited = true;
     Instant awaits_spares_until;
     Instant stranded_since = kNever;  // It is whole only at nodes that have left the map, and may be cut off.
@@ -130,12 +129,10 @@ class Subscriber {
     bool cut_short = false;           // A former primary's link has ended before its subscription did.
     bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
     std::uint64_t command = 0;        // The one that added it.
-    // When it was added. A message can reach a node late, after an earlier subscription has had it from
-    // another.
-    std::shared_ptr<const Heard> heard_before;
-    commands::PublisherOrder order{800};  // Each node keeps the order of its own stream.
-    std::map<std::pair<std::uint64_t, std::size_t>, Stream> heard;  // By origin and lane.
-    std::multimap<Instant, std::pair<Message, std::string>> held;   // By their feed's `leads_at`.
+    Instant since;
+    commands::Lanes begun = 0;  // The client has had a message of these, and so must have all that follow.
+    std::array<messaging::GapDetector, commands::kMessageLanes> heard;
+    commands::PublisherOrder order{800};  // A node that joined late has not seen the earlier turns.
   };
 
   std::vector<Source> sources_of(const Key& key) const;
@@ -150,9 +147,9 @@ class Subscriber {
   void ask_about_lost_events();
   void abandon_leaving(Feed& feed);
   void ask_why_cut_short(const Key& key, Entry& entry);
-  void prove(const Entry& entry, commands::Lanes lanes);
-  void note_catching_up(Feed& feed, commands::Lanes lanes, Instant since);
   void question_suspects(Instant now);
+  // Its command may yet fail, and the client would then take a message for a later command's reply.
+  bool is_early(const Entry& entry) const { return awaited_ > 0 && entry.command == command_; }
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
   bool settle(Entry& entry, Instant now);
@@ -163,10 +160,11 @@ class Subscriber {
   // In messages.cpp.
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                     std::string_view elements);
-  Stream& stream_of(Entry& entry, const Message& message);
-  void let_lead(Entry& entry, Instant leads_at, const Message& message);
-  void discard_held(Entry& entry, const Placement& gone);
-  void release_held(Entry& entry, Instant lead);
+  void locate_feeds(const Key& key, Entry& entry);
+  void take_places(const Key& key, Entry& entry, Placement& placement, std::string_view places);
+  void join_feeds(Entry& entry);
+  void discard_held(Placement& gone);
+  void close_if_held_too_long(const Entry& entry, Instant now);
   void deliver(Entry& entry, const Message& message, std::string_view elements);
 
   Dialler& dialler_;
@@ -184,8 +182,6 @@ class Subscriber {
   std::set<std::pair<Address, Slot>> lost_events_;
   std::set<Address> awaits_room_at_;
   std::array<std::size_t, 3> counts_{};
-  Heard heard_;
-  std::shared_ptr<const Heard> copy_of_heard_;  // Null if it would be out of date.
   std::size_t bytes_ = 0;
   std::size_t held_bytes_ = 0;
   std::size_t awaited_ = 0;

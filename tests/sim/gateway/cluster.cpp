@@ -16,24 +16,35 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency, unsigned unbor
   }
   for (NodeNumber number = 0; number < shards_.size() * kCopies; ++number)
     nodes_.push_back(std::make_unique<Node>(stage, number, map, [this](Node& node) { start_round(node); }));
-  for (const auto& origin : nodes_) {
-    origin->carry = [this, &from = *origin](std::string channel, std::string message,
-                                            commands::MessageId id) {
-      messages_[message] = id;
-      left_at_[message] = stage_.now();
-      for (const auto& node : nodes_) {
-        if (node.get() == &from) continue;
-        Instant& last = last_arrivals_[{from.number, node->number}];
-        last = std::max(keeps_order_ ? last + 1us : Instant(), stage_.now() + stage_.any_scale(10us, 2s));
-        node->last_arrival = std::max(node->last_arrival, last);
-        stage_.after(last - stage_.now(), [=, &to = *node] { to.deliver(channel, message, id); });
-      }
-    };
-  }
+  for (const auto& origin : nodes_) origin->carry = std::bind_front(&Cluster::carry, this, std::ref(*origin));
   for (Truth& truth : shards_) {
     install(truth, truth.shard.id * kCopies);
     for (const auto& node : nodes_) node->hear(truth.shard);
   }
+}
+
+void Cluster::pass_on(NodeNumber from, NodeNumber to, Task arrival) {
+  Instant& last = last_arrivals_[{from, to}];
+  last = std::max(last + 1us, stage_.now() + stage_.any_scale(10us, 2s));
+  stage_.after(last - stage_.now(), std::move(arrival));
+}
+
+// At level 3 a hub puts all messages in one order, and then each node gets them as late as it may.
+void Cluster::carry(const Node& origin, const std::string& channel, const std::string& text,
+                    commands::MessageId id) {
+  left_at_[text] = stage_.now();
+  const auto spread = [=, this](NodeNumber from, commands::MessageId known_as) {
+    messages_[text] = known_as;
+    for (const auto& node : nodes_) {
+      if (node->number != from)
+        pass_on(from, node->number, [=, &to = *node] { to.deliver(channel, text, known_as); });
+    }
+  };
+  if (origin.level < kThirdProtocolLevel) return spread(origin.number, id);
+  pass_on(origin.number, kNobody, [=, this] {
+    const messaging::Place place{Epoch(1), messages_.size() + 1};
+    spread(kNobody, commands::MessageId::at(place, commands::lane_of(channel), id.turn));
+  });
 }
 
 std::multimap<Instant, std::string> Cluster::take_fed_messages() {

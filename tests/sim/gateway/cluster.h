@@ -46,9 +46,7 @@ class Cluster {
   // Every message that has left its node, by its text.
   const std::map<std::string, commands::MessageId>& messages() const { return messages_; }
   Instant left_at(const std::string& text) const { return left_at_.at(text); }
-  // Whether one node's messages reach another in order, as real nodes promise. If not, a gateway may drop
-  // late ones or close their subscriber, but must neither repeat them nor pass them on out of order.
-  bool keeps_order() const { return keeps_order_; }
+  bool has_places() const { return nodes_.front()->level >= kThirdProtocolLevel; }
 
  private:
   struct Truth {
@@ -61,6 +59,8 @@ class Cluster {
 
   Truth& shard_of(const Node& node) { return shards_[node.number / kCopies]; }
   Node& primary_of(const Truth& truth) { return *nodes_[truth.primary]; }
+  void carry(const Node& origin, const std::string& channel, const std::string& text, commands::MessageId id);
+  void pass_on(NodeNumber from, NodeNumber to, Task arrival);
   void start_round(Node& node);
   void install(Truth& truth, NodeNumber primary);
   void announce(const Shard& shard);
@@ -71,7 +71,6 @@ class Cluster {
 
   Stage& stage_;
   const bool restless_ = stage_.random.chance(0.25);  // Most of its faults are moves.
-  const bool keeps_order_ = stage_.random.chance(0.75);
   unsigned feeds_harmed_ = 0;
   const Duration latency_;
   std::deque<Wire> wires_;

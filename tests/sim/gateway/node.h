@@ -65,7 +65,6 @@ class Node final : public commands::Host {
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   std::multimap<Instant, std::string> fed_messages;
-  Instant last_arrival{};          // Of the messages that are on their way to it.
   Instant listens_since = kNever;  // To a classic channel.
   unsigned feeds_closed = 0;       // For a message that had been overtaken.
   keyspace::Keyspace db;
@@ -94,9 +93,12 @@ class Node final : public commands::Host {
   void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
     listens_since = subscribers > 0 ? stage_.now() : kNever;
   }
-  std::uint64_t unheard(commands::Lanes /*lanes*/, std::uint64_t /*epochs*/, std::uint64_t mark) override {
-    const Instant then = mark == 0 ? last_arrival : Instant(Duration(mark));
-    return stage_.now() > then ? 0 : then.time_since_epoch().count();
+  bool pass_to_hub(const commands::Message& message, bool /*may_leave*/) override {
+    if (level >= kThirdProtocolLevel) carry(message.channel, message.text, {.turn = message.turn});
+    return level >= kThirdProtocolLevel;
+  }
+  std::optional<commands::Places> covered(std::string_view /*name*/, bool /*pattern*/) override {
+    return level >= kThirdProtocolLevel ? std::optional(places_) : std::nullopt;
   }
   void disconnect(commands::Session& session) override;
   void log(std::string_view /*line*/) override {}
@@ -108,6 +110,7 @@ class Node final : public commands::Host {
   std::deque<std::pair<std::uint64_t, commands::Message>> messages_;  // Each waits for that many entries.
   std::map<std::uint64_t, std::string> latest_;  // The text of each publisher's latest message.
   bool overtaken_ = false;                       // The message that it was last given.
+  commands::Places places_;
   Tenure tenure_;
   SlotSet slots_;
   std::uint64_t confirmed_ = 0;  // How many entries have left the tail.

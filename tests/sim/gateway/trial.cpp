@@ -87,7 +87,7 @@ class Trial {
       const commands::MessageId id = found->second;
       const auto [span, fresh] = spans.try_emplace(id.origin, id.number, id.number);
       if (!fresh && id.number <= std::exchange(span->second.second, id.number))
-        throw Violation{"one node's messages changed order", text};
+        throw Violation{"one origin's messages changed order", text, true};
       if (is_later(std::exchange(latest[id.turn.publisher], text), text))
         throw Violation{"one client's messages changed order", text};
     }
@@ -118,18 +118,16 @@ class Trial {
   std::optional<std::string> message_missed_in_silence() const {
     check_order_of_messages();
     for (const auto& [text, id] : cluster_.messages()) {
-      if (cluster_.keeps_order() && news_->done() && cluster_.left_at(text) > news_->answered_at &&
-          !has_heard(text))
-        return text;
+      if (news_->done() && cluster_.left_at(text) > news_->answered_at && !has_heard(text)) return text;
     }
     return std::nullopt;
   }
 
   // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
-  // failure is no reason.
+  // failure is no reason, except below protocol level 3.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    if (subscriber_ != nullptr && !has_skipped_a_message() && cluster_.keeps_order() &&
+    if (subscriber_ != nullptr && !has_skipped_a_message() && cluster_.has_places() &&
         cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
@@ -169,7 +167,7 @@ class Trial {
     if (subscription_->done() && subscriber_->shard_messages != 1)
       throw Violation{"a subscriber was not carried over"};
     if (const auto missed = message_missed_in_silence())
-      throw Violation{"an open subscriber missed a message", *missed};
+      throw Violation{"an open subscriber missed a message", *missed, true};
     for (Application& application : applications_) application.hang_up();
     stage_.run_to(stage_.now() + 2s);
     for (const GatewayProcess& gateway : gateways_) {
