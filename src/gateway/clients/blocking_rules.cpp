@@ -20,19 +20,19 @@ void block(Call& call, Args args, std::size_t index, bool in_millis) {
   // The node words the error, at once. It would accept a few of these, so they take a private link all the
   // same.
   if (millis < 0 || millis > 9e18) {
-    Request& request = call.request(args);
-    request.carrier = Request::Carrier::kBlocking;
+    Command& request = call.request(args);
+    request.carrier = Command::Carrier::kBlocking;
     call.begin_waiting();
     return call.send(request);
   }
-  Request& request = call.request(args.first(index));
+  Command& request = call.request(args.first(index));
   request.timeout = {millis == 0 || millis > kForeverMillis
                          ? kNever
                          : call.now + std::chrono::milliseconds(std::llround(millis)),
                      static_cast<std::uint32_t>(request.arguments.size()), in_millis};
   append_bulks(request.arguments, args.subspan(index + 1));
   request.argument_count = args.size();
-  request.carrier = Request::Carrier::kBlocking;
+  request.carrier = Command::Carrier::kBlocking;
   call.begin_waiting();
   call.send(request);
 }

@@ -22,12 +22,11 @@ std::int64_t integer_of(std::string_view reply) {
   return token.integer;
 }
 
-Request& Call::blank() const {
-  using enum Request::Kind;
-  Request& request = parts.forwarder.blank();
-  request.origin = &client;
+Command& Call::blank() const {
+  using enum Command::Kind;
+  Command& request = parts.forwarder.blank();
   request.slot = slot;
-  const bool publishes = command.group == commands::Group::kPubSub && command.name.ends_with("publish");
+  const bool publishes = command.has(commands::kPublishes);
   request.publishes = publishes;
   request.runs_others = command.has(commands::kRunsOthers);
   request.may_only_read = command.keys.inner_at != 0;
@@ -37,41 +36,41 @@ Request& Call::blank() const {
   return request;
 }
 
-Request& Call::request(Args arguments) const {
-  Request& request = blank();
+Command& Call::request(Args arguments) const {
+  Command& request = blank();
   request.argument_count = arguments.size();
   append_bulks(request.arguments, arguments);
   return request;
 }
 
-Request& Call::request() const {
+Command& Call::request() const {
   if (encoded.empty()) return request(args);
-  Request& request = blank();
+  Command& request = blank();
   request.argument_count = args.size();
   request.arguments = encoded;
   return request;
 }
 
-void Call::submit(Request& request) const {
-  if (request.worth != Request::Worth::kFull) return parts.forwarder.submit(request);
+void Call::submit(Command& request) const {
+  if (request.hasty) return parts.forwarder.submit(client, request);
   const bool first = client.requests() == 0;
   if (first || client.sole_slot != request.slot)
     client.sole_slot = first ? std::optional(request.slot) : std::nullopt;
   client.only_publishing =
-      (first || client.only_publishing) && (request.publishes || request.kind != Request::Kind::kWrite);
-  parts.forwarder.submit(request);
+      (first || client.only_publishing) && (request.publishes || request.kind != Command::Kind::kWrite);
+  parts.forwarder.submit(client, request);
 }
 
-void Call::send(Request& request) const {
+void Call::send(Command& request) const {
   request.ticket = client.replies.reserve();
   submit(request);
 }
 
-void Call::send_all(std::span<Request* const> requests, Combine combine) const {
+void Call::send_all(std::span<Command* const> requests, Combine combine) const {
   const Ticket ticket = client.replies.reserve();
   client.gathers[ticket] = {std::vector<std::string>(requests.size()), requests.size(), std::move(combine)};
   std::uint32_t part = 0;
-  for (Request* const request : requests) {
+  for (Command* const request : requests) {
     request->ticket = ticket;
     request->part = ++part;
     submit(*request);
@@ -152,7 +151,7 @@ bool write_first_error(std::span<const std::string> parts, bool writes, resp::Wr
       std::ranges::find_if(parts, [](const std::string& part) { return part.starts_with('-'); });
   if (failed == parts.end()) return false;
   const auto may_have_run = [](const std::string& part) {
-    return part.starts_with("-INDOUBT") || (!part.starts_with('-') && part != ":0\r\n");
+    return part.starts_with('-') ? is_error_of_kind(part, resp::Reason::kInDoubt) : part != ":0\r\n";
   };
   if (writes && std::ranges::any_of(parts, may_have_run) && !QUORATE_BROKEN("N8_parts")) {
     reply.error(fmt::format("INDOUBT The command may have run on some shards. One answered: {}",

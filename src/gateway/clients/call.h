@@ -44,18 +44,18 @@ struct Call {
   ShardIndex shard() const { return slot == kNoSlot ? parts.map.home() : parts.map.owner(slot); }
 
   // A request for the call's slot, of the kind that its command is, with the given arguments or its own.
-  Request& request(Args arguments) const;
-  Request& request() const;
+  Command& request(Args arguments) const;
+  Command& request() const;
   // Its reply is the call's.
-  void send(Request& request) const;
+  void send(Command& request) const;
   // Their replies are combined into the call's.
-  void send_all(std::span<Request* const> requests, Combine combine) const;
+  void send_all(std::span<Command* const> requests, Combine combine) const;
   // Each returns false, having put the call off, if it must wait.
   bool await_quiet();
   bool await_map(bool good_enough);  // It waits for the hold time at most.
   bool await_verdict(std::string_view user, std::string_view password);
   // False if the call is put off or has failed, because of the client's earlier writes and messages.
-  bool may_publish(Publishes publishes, Request::Route route = Request::kByKeys);
+  bool may_publish(Publishes publishes, Command::Route route = Command::kByKeys);
   // Whether this client may use a login that has been judged. If not, the call has failed.
   bool admits(const Login& login) const;
   // Nothing more of the client's starts until this call is answered.
@@ -69,11 +69,11 @@ struct Call {
   void log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const;
 
  private:
-  Request& blank() const;
-  void submit(Request& request) const;
+  Command& blank() const;
+  void submit(Command& request) const;
 };
 
-inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
+inline constexpr std::string_view kCrossSlot = text_of(resp::Reason::kCrossSlot);
 inline constexpr std::string_view kNoOwner = "TRYAGAIN The gateway knows of no shard for some slots";
 
 void append_bulks(std::string& out, Args args);
@@ -130,6 +130,9 @@ void send_to_shards(Call& call, Combine combine, Cover cover = Cover::kShards);
 // The first error among a command's parts. If the command writes and another part may have run, it is
 // INDOUBT.
 bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply);
+inline bool is_error_of_kind(std::string_view reply, resp::Reason kind) {
+  return reply.starts_with('-') && resp::is_kind_of(resp::reason_of(reply), kind);
+}
 std::int64_t integer_of(std::string_view reply);
 // Splits the elements off an array.
 std::vector<std::string_view> elements_of(std::string_view reply);

@@ -11,7 +11,7 @@
 
 #include "gateway/clients/reply_queue.h"
 #include "gateway/clients/subscriber.h"
-#include "gateway/forwarding/request.h"
+#include "gateway/forwarding/origin.h"
 #include "resp/request_parser.h"
 
 namespace quorate::gateway {

@@ -50,7 +50,7 @@ void Clients::close_subscribers() {
 bool Clients::has_room(const Client& client) const {
   const std::size_t in_flight = std::max(client.requests(), client.replies.size());
   const std::size_t bytes =
-      client.request_bytes() + client.replies.bytes() + client.requests() * client.reply_size();
+      client.request_bytes() + client.replies.bytes() + client.requests() * client.pace.reply_size();
   return client.requests() == 0 || (in_flight < options_.requests_per_client && bytes < kMaxBytesInFlight &&
                                     memory_ < options_.memory / 2);
 }
@@ -65,7 +65,7 @@ bool Clients::has_room_for(const Client& client, Ticket ticket, std::size_t repl
 bool Clients::is_slow_reader(const Client& client) { return client.socket->unsent_bytes() > kMaxUnsent; }
 
 bool Clients::is_stranger(const Client& client) const {
-  return !client.login && anonymous_->refusal.starts_with("NOAUTH");
+  return !client.login && anonymous_->reason == resp::Reason::kNoAuth;
 }
 
 bool Clients::must_wait(Client& client) const {
@@ -200,10 +200,11 @@ void Clients::shed_largest() {
 // The count of a client whose output has gone is brought up to date here too.
 void Clients::close_strangers(Instant now) {
   next_stranger_check_ = now + 1s;
-  if (!anonymous_->accepted() && !anonymous_->refusal.starts_with("NOAUTH"))
+  if (!anonymous_->accepted() && anonymous_->reason != resp::Reason::kNoAuth)
     parts_.logins.judge(anonymous_, now);
   for (const auto& [id, client] : clients_) {
     if (client->counted_bytes > 0) count(*client);
+    client->order.trim();
     if (client->login) client->trusted_at = now;
     if (is_stranger(*client) && now > client->trusted_at + kTimeToLogIn) close(*client);
     // One that does not read its replies must not keep the gateway from stopping.

@@ -8,7 +8,6 @@
 namespace quorate::gateway {
 namespace {
 
-using commands::Command;
 using Status = resp::RequestParser::Status;
 using Wait = Client::Wait;
 
@@ -18,7 +17,7 @@ constexpr std::size_t kReadAhead = 1 << 20;
 constexpr std::size_t kMaxArguments = (1 << 20) - 2;
 
 // A command with no rule of its own goes to its slot's shard, or to any if it has no key.
-Rule default_rule(const Command& command) {
+Rule default_rule(const commands::Command& command) {
   if (command.has(commands::kAdmin | commands::kBlocking)) return {command.name, refuse};
   return {command.name, forward, Rule::kQueueable};
 }
@@ -31,16 +30,16 @@ bool is_http(Args args) { return commands::is_word(args[0], "post") || commands:
 Clients::Clients(Parts parts)
     : parts_(parts), options_(parts.dialler.options), anonymous_(parts.logins.find("", "")) {
   const commands::Table& table = parts_.table;
-  for (const Command& command : table.all()) rules_.push_back(default_rule(command));
+  for (const commands::Command& command : table.all()) rules_.push_back(default_rule(command));
   for (const bool containers : {true, false}) {
     for (const Rules rules :
          {connection_rules(), server_rules(), spanning_rules(), inspection_rules(), blocking_rules(),
           durability_rules(), transaction_rules(), script_rules(), subscription_rules()}) {
       for (const Rule& rule : rules) {
-        const Command* const command = table.find_full_name(rule.name);
+        const commands::Command* const command = table.find_full_name(rule.name);
         if (command == nullptr || (command->subcommand_count != 0) != containers) continue;
         rules_[command->id] = rule;
-        for (const Command& subcommand : table.subcommands(*command)) rules_[subcommand.id] = rule;
+        for (const commands::Command& subcommand : table.subcommands(*command)) rules_[subcommand.id] = rule;
       }
     }
   }
@@ -87,7 +86,7 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
   using Fault = commands::Prepared::Fault;
   const Args args = request_.args;
   resp::Writer reply(own_reply_, client.protocol);
-  const Command* const command = parts_.table.find(args);
+  const commands::Command* const command = parts_.table.find(args);
   if (command == nullptr || !command->accepts(args.size()) || command->handler == nullptr) {
     const Fault fault = command == nullptr              ? Fault::kUnknown
                         : command->accepts(args.size()) ? Fault::kUnknownSubcommand
@@ -110,7 +109,7 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
 
 void Clients::dispatch(Call& call) {
   Client& client = call.client;
-  const Command& command = call.command;
+  const commands::Command& command = call.command;
   const Rule& rule = rules_[command.id];
   // Whatever goes to a node needs a link, and so a login.
   if (!client.login && (!command.has(commands::kNoAuth) || rule.handler == forward)) {
@@ -119,14 +118,14 @@ void Clients::dispatch(Call& call) {
     if (!call.admits(*login)) {
       // The next try may succeed, and then what follows would run outside its transaction, or unwatched.
       client.closing |=
-          command.group == commands::Group::kTransactions && login->refusal.starts_with("TRYAGAIN");
+          command.group == commands::Group::kTransactions && resp::worth_retrying(login->reason);
       return;
     }
     call.log_in(std::move(login), client.protocol);
   }
   // What ONCE holds reaches a node as it is, so it must be fit for a transaction.
   if (const std::size_t at = command.keys.inner_at; at != 0) {
-    const Command* const inner = parts_.table.find(call.args.subspan(at));
+    const commands::Command* const inner = parts_.table.find(call.args.subspan(at));
     if (inner != nullptr && (rules_[inner->id].flags & Rule::kQueueable) == 0) {
       if (client.transaction) client.transaction->rejected = true;
       return call.fail("ERR This command is not allowed in ONCE");

@@ -55,29 +55,31 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
   Client& client = call.client;
   const ShardMap& map = call.parts.map;
   const bool valid = deadline_of(call).has_value();
-  std::vector<Request*> requests;
+  std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
-    Request& request =
+    Command& request =
         *requests.emplace_back(valid ? &call.request(call.args.first(call.size() - 1)) : &call.request());
     if (valid)
       request.timeout = {client.confirming->deadline, static_cast<std::uint32_t>(request.arguments.size()),
                          true};
     request.argument_count = call.size();
-    request.kind = Request::Kind::kScriptedRead;
-    request.carrier = Request::Carrier::kBlocking;
+    request.kind = Command::Kind::kScriptedRead;
+    request.carrier = Command::Carrier::kBlocking;
     request.pinned_shard = shard;
     request.slots = map.slots_of(shard);
     request.recovery = map[shard].recovery;
     request.expectation = {"SLOTS", request.slots.text(), std::to_string(*request.recovery)};
   }
-  call.send_all(requests, [&client, &map, shards = std::move(shards), syncs = call.command.name == "waitaof"](
-                              std::span<const std::string> parts, resp::Writer& /*reply*/) {
-    client.confirming->parts.emplace(parts.begin(), parts.end());
-    for (std::size_t i = 0; i < parts.size(); ++i) {
-      const Counts counts = counts_in(parts[i], syncs ? 2 : 1);
-      if (counts.front() > 0) client.written_shards.note_confirmed(map, shards[i], syncs, counts.back());
-    }
-  });
+  call.send_all(requests,
+                [&client, &map, shards = std::move(shards), syncs = call.command.has(commands::kAwaitsDisks)](
+                    std::span<const std::string> parts, resp::Writer& /*reply*/) {
+                  client.confirming->parts.emplace(parts.begin(), parts.end());
+                  for (std::size_t i = 0; i < parts.size(); ++i) {
+                    const Counts counts = counts_in(parts[i], syncs ? 2 : 1);
+                    if (counts.front() > 0)
+                      client.written_shards.note_confirmed(map, shards[i], syncs, counts.back());
+                  }
+                });
   call.begin_waiting();
   call.put_off = true;
 }
@@ -91,8 +93,9 @@ void wait(Call& call) {
   const auto parts = std::exchange(client.confirming->parts, std::nullopt);
   if (parts && answer(call, *parts, client.confirming->deadline)) return client.confirming.reset();
 
-  std::vector<ShardIndex> shards = client.written_shards.list(
-      map, call.command.name == "waitaof", commands::parse_integer(call[call.size() - 2]).value_or(0));
+  std::vector<ShardIndex> shards =
+      client.written_shards.list(map, call.command.has(commands::kAwaitsDisks),
+                                 commands::parse_integer(call[call.size() - 2]).value_or(0));
   if (shards.empty()) shards.push_back(map.home());
   const bool placed = std::ranges::none_of(
       shards, [&](ShardIndex shard) { return shard == kNoShard || map.slots_of(shard).empty(); });

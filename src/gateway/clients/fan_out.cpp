@@ -45,10 +45,10 @@ void confirm_owners(Call& call, FanOut& fan_out) {
   const ShardMap& map = call.parts.map;
   const std::array<std::string_view, 2> question{
       "GATEWAY", call.parts.dialler.level >= kThirdProtocolLevel ? "EPOCH" : "CANCEL"};
-  std::vector<Request*> requests;
+  std::vector<Command*> requests;
   std::vector<std::int64_t> epochs;
   for (const ShardIndex shard : map.active()) {
-    Request& request = *requests.emplace_back(&call.request(question));
+    Command& request = *requests.emplace_back(&call.request(question));
     request.pinned_shard = shard;
     request.slots = map.slots_of(shard);
     request.expectation = {"SLOTS", request.slots.text()};
@@ -92,14 +92,14 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
     return client.fan_out.reset();
   }
 
-  std::vector<Request*> requests;
+  std::vector<Command*> requests;
   for (const Target& target : targets) {
-    Request& request = *requests.emplace_back(&call.request());
+    Command& request = *requests.emplace_back(&call.request());
     request.pinned_shard = target.shard;
     request.slots = target.slots;
     if (!call.command.has(commands::kRead | commands::kWrite) || QUORATE_BROKEN("N9_expect")) continue;
     request.expectation = {"SLOTS", target.slots.text()};
-    if (request.kind == Request::Kind::kRead) request.kind = Request::Kind::kScriptedRead;
+    if (request.kind == Command::Kind::kRead) request.kind = Command::Kind::kScriptedRead;
   }
   call.send_all(requests, [&fan_out, &map, cover, targets = std::move(targets)](
                               std::span<const std::string> parts, resp::Writer& /*reply*/) {

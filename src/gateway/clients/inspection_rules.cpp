@@ -109,10 +109,10 @@ void send_to_nodes(Call& call) {
   const ShardMap& map = call.parts.map;
   if (!call.await_map(map.home() != kNoShard)) return;
   if (map.home() == kNoShard) return call.fail("TRYAGAIN The gateway has no map of the cluster yet");
-  std::vector<Request*> requests;
+  std::vector<Command*> requests;
   for (const Address& node : map.nodes()) {
-    Request& request = *requests.emplace_back(&call.request());
-    request.carrier = Request::Carrier::kPrivate;
+    Command& request = *requests.emplace_back(&call.request());
+    request.carrier = Command::Carrier::kPrivate;
     request.pinned_shard = map.home();
     request.pinned_node = std::make_unique<Address>(node);
   }

@@ -8,19 +8,18 @@ namespace {
 constexpr Duration kLongestDelivery = 6s;
 
 // The routes by which one channel may have been published at another shard.
-std::uint8_t rivals_of(Request::Route route) {
-  using enum Request::Route;
+std::uint8_t rivals_of(Command::Route route) {
+  using enum Command::Route;
   return route == kByKeys   ? kByKeys | kByTag | kByHome
          : route == kByHome ? kByKeys | kByHome
          : route == kByTag  ? kByKeys
                             : 0;
 }
 
-Request& aside(const Call& call, ShardIndex shard, std::initializer_list<std::string_view> words) {
-  Request& request = call.parts.forwarder.blank();
-  request.origin = &call.client;
+Command& aside(const Call& call, ShardIndex shard, std::initializer_list<std::string_view> words) {
+  Command& request = call.parts.forwarder.blank();
   request.pinned_shard = shard;
-  request.worth = Request::Worth::kHasty;
+  request.hasty = true;
   request.argument_count = words.size();
   append_bulks(request.arguments, words);
   return request;
@@ -28,8 +27,8 @@ Request& aside(const Call& call, ShardIndex shard, std::initializer_list<std::st
 
 // A reply does not show that its messages have arrived, so those of another shard could overtake them.
 // Their subscribers would then be closed.
-bool await_delivery(Call& call, Request::Route route) {
-  auto& published = call.client.published;
+bool await_delivery(Call& call, Command::Route route) {
+  auto& published = call.client.order.published;
   std::erase_if(published, [&](const auto& each) {
     return call.now > each.second.at + kLongestDelivery ||
            call.parts.map[each.first].state == Shard::State::kDown;
@@ -40,7 +39,7 @@ bool await_delivery(Call& call, Request::Route route) {
   }
   if (shards.empty()) return true;
   if (!call.await_quiet()) return false;
-  std::vector<Request*> requests;
+  std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
     published.erase(shard);
     requests.emplace_back(&aside(call, shard, {"GATEWAY", "DELIVERED", "0"}))->polls = true;
@@ -55,7 +54,7 @@ bool await_delivery(Call& call, Request::Route route) {
 
 // A subscriber may go on to read what the client wrote before it published. Within a slot, the chain keeps
 // the order.
-bool Call::may_publish(Publishes publishes, Request::Route route) {
+bool Call::may_publish(Publishes publishes, Command::Route route) {
   if (publishes == Publishes::kNo) return true;
   const bool follows =
       client.sole_slot == slot && (client.only_publishing || publishes == Publishes::kPerhaps);
@@ -71,23 +70,23 @@ bool Call::may_publish(Publishes publishes, Request::Route route) {
 }
 
 void spublish(Call& call) {
-  if (call.may_publish(Publishes::kYes, Request::Route::kNoRoute)) forward(call);
+  if (call.may_publish(Publishes::kYes, Command::Route::kNoRoute)) forward(call);
 }
 
 // Its node counts its own subscribers, and the channel's hub those at the other primaries.
 void publish(Call& call) {
   const std::string_view channel = call[1];
-  const Request::Route route = has_hash_tag(channel) ? Request::Route::kByTag : Request::Route::kByHome;
-  if (route == Request::Route::kByTag) call.slot = key_slot(channel);
+  const Command::Route route = has_hash_tag(channel) ? Command::Route::kByTag : Command::Route::kByHome;
+  if (route == Command::Route::kByTag) call.slot = key_slot(channel);
   if (!call.may_publish(Publishes::kYes, route)) return;
-  Request& message = call.request();
+  Command& message = call.request();
   message.route = route;
   const ShardMap& map = call.parts.map;
   const ShardIndex hub = map.owner(commands::slot_of_hub(commands::lane_of(channel)));
   if (map.active().size() < 2 || call.shard() == kNoShard || hub == kNoShard ||
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return call.send(message);
-  Request& count = aside(call, hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
+  Command& count = aside(call, hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
   call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
     parts[0].starts_with(':') && parts[1].starts_with(':')
         ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))

@@ -27,15 +27,17 @@ ScriptCall find_script(Call& call) {
   const std::size_t at = call.command.keys.inner_at;
   const Args inner = call.args.subspan(at);
   const commands::Command* const command = at == 0 ? &call.command : call.parts.table.find(inner);
-  if (command == nullptr || !command->name.starts_with("eval") || !command->accepts(inner.size())) return {};
-  ScriptCall script{command->name.starts_with("evalsha"), inner[1]};
+  if (command == nullptr || !command->has(commands::kScriptByBody | commands::kScriptByHash) ||
+      !command->accepts(inner.size()))
+    return {};
+  ScriptCall script{command->has(commands::kScriptByHash), inner[1]};
   const std::string& user = call.client.login->user;
   ScriptCache& cache = call.parts.scripts;
   ScriptCache::Use* const use = script.use =
       script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
   if (use == nullptr) return script;
   use->evaluated |= !script.by_hash;
-  script.eval_name = command->name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
+  script.eval_name = command->has(commands::kWrite) ? "EVAL" : "EVAL_RO";
   const bool sure = !call.client.transaction && call.slot != kNoSlot && use->ran_on.contains(call.shard());
   if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
   script.as_eval.assign(call.args.begin(), call.args.end());
@@ -64,10 +66,10 @@ void run_script(Call& call) {
   const Publishes messages = publishes(call, script);
   if (!call.may_publish(messages)) return;
   if (call.slot == kNoSlot) call.run_alone();
-  Request& request = script.as_eval.empty() ? call.request() : call.request(script.as_eval);
+  Command& request = script.as_eval.empty() ? call.request() : call.request(script.as_eval);
   request.publishes = messages == Publishes::kYes;
-  if (request.publishes) request.kind = Request::Kind::kWrite;
-  if (messages != Publishes::kNo) request.route = Request::kByKeys;
+  if (request.publishes) request.kind = Command::Kind::kWrite;
+  if (messages != Publishes::kNo) request.route = Command::kByKeys;
   if (script.use == nullptr) {
     // The gateway keeps no copy of so large a script, so an EVALSHA must not overtake it.
     if (!script.by_hash && !script.given.empty()) call.run_alone();
@@ -89,12 +91,13 @@ void run_script(Call& call) {
                   if (failed) use->ran_on.erase(shard);
                   if (ran) use->ran_on.insert(shard);
                   if (ran) use->missed.erase(shard);
-                  if (resp::eval_denied(parts.front())) use->stop_rewriting();
+                  if (failed && resp::eval_denied(parts.front())) use->stop_rewriting();
                 });
 }
 
 bool is_down(const std::string& part) {
-  return part.starts_with('-') && (resp::worth_retrying(part) || part.starts_with("-INDOUBT"));
+  return (part.starts_with('-') && resp::worth_retrying(part)) ||
+         is_error_of_kind(part, resp::Reason::kInDoubt);
 }
 
 // A shard that is down must not keep clients from running scripts on the others.

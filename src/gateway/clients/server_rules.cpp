@@ -110,8 +110,8 @@ void server_info(Call& call) {
 
 // The node answers these later, which would hold up a shared link.
 void forward_privately(Call& call) {
-  Request& request = call.request();
-  request.carrier = Request::Carrier::kPrivate;
+  Command& request = call.request();
+  request.carrier = Command::Carrier::kPrivate;
   call.send(request);
 }
 

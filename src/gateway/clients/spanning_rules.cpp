@@ -19,13 +19,13 @@ bool await_records(Call& call) {
 }
 
 // One request for each slot. `part_of_key` gets the request that each key went to.
-std::vector<Request*> split_by_slot(Call& call, std::vector<std::uint32_t>& part_of_key) {
-  std::vector<Request*> requests;
+std::vector<Command*> split_by_slot(Call& call, std::vector<std::uint32_t>& part_of_key) {
+  std::vector<Command*> requests;
   absl::flat_hash_map<Slot, std::uint32_t> parts;
   for (std::size_t i = 1; i < call.size(); ++i) {
     const auto [part, fresh] = parts.try_emplace(key_slot(call[i]), requests.size());
     if (fresh) requests.emplace_back(&call.request(call.args.first(1)))->slot = part->first;
-    Request& request = *requests[part->second];
+    Command& request = *requests[part->second];
     append_bulks(request.arguments, call.args.subspan(i, 1));
     ++request.argument_count;
     part_of_key.push_back(part->second);
@@ -37,7 +37,7 @@ void mget(Call& call) {
   if (!call.cross_slot) return forward(call);
   if (!await_records(call)) return;
   std::vector<std::uint32_t> part_of_key;
-  const std::vector<Request*> requests = split_by_slot(call, part_of_key);
+  const std::vector<Command*> requests = split_by_slot(call, part_of_key);
   call.send_all(requests, [part_of_key = std::move(part_of_key)](PartReplies parts, resp::Writer& reply) {
     if (write_first_error(parts, false, reply)) return;
     std::vector<std::string_view> rests(parts.begin(), parts.end());

@@ -44,7 +44,7 @@ void watch(Call& call) {
   client.watched_slot = call.slot;
   ++client.watches;
   const std::array requests{&call.request()};
-  requests.front()->carrier = Request::Carrier::kWatch;
+  requests.front()->carrier = Command::Carrier::kWatch;
   call.send_all(requests, [&client](std::span<const std::string> parts, resp::Writer& reply) {
     reply.raw(parts.front());
     if (!parts.front().starts_with('-')) return;
@@ -54,18 +54,18 @@ void watch(Call& call) {
   });
 }
 
-void send_with_bodies(Call& call, Request& request) {
-  call.send_all(std::array{&request},
-                [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
-                 hashes = std::move(call.client.transaction->evaluated)](std::span<const std::string> parts,
-                                                                         resp::Writer& reply) {
-                  reply.raw(parts.front());
-                  if (!parts.front().starts_with("-EXECABORT") || !std::exchange(client.eval_denied, false))
-                    return;
-                  for (const std::string& sha : hashes) {
-                    if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->stop_rewriting();
-                  }
-                });
+void send_with_bodies(Call& call, Command& request) {
+  call.send_all(std::array{&request}, [&cache = call.parts.scripts, &client = call.client,
+                                       login = call.client.login,
+                                       hashes = std::move(call.client.transaction->evaluated)](
+                                          std::span<const std::string> parts, resp::Writer& reply) {
+    reply.raw(parts.front());
+    if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) || !std::exchange(client.eval_denied, false))
+      return;
+    for (const std::string& sha : hashes) {
+      if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->stop_rewriting();
+    }
+  });
 }
 
 void exec(Call& call) {
@@ -76,7 +76,7 @@ void exec(Call& call) {
   if ((client.watched_slot || slot == kNoSlot) && !call.await_quiet()) return;
   call.slot = slot;
   if (transaction.rejected) {
-    call.fail("EXECABORT Transaction discarded because of previous errors.");
+    call.fail(text_of(resp::Reason::kAborted));
   } else if (transaction.cross_slot || (transaction.slot != kNoSlot && transaction.slot != slot)) {
     call.fail(kCrossSlot);
   } else if (client.watch_failed) {
@@ -84,20 +84,20 @@ void exec(Call& call) {
   } else if (!call.may_publish(transaction.publishes)) {
     if (call.put_off) return;
   } else {
-    Request& request = call.request();
+    Command& request = call.request();
     request.kind = transaction.writes || transaction.publishes == Publishes::kYes
-                       ? Request::Kind::kWrite
-                       : Request::Kind::kScriptedRead;
+                       ? Command::Kind::kWrite
+                       : Command::Kind::kScriptedRead;
     request.may_only_read = !transaction.surely_writes;
     request.publishes = transaction.publishes == Publishes::kYes;
-    if (transaction.publishes != Publishes::kNo) request.route = Request::kByKeys;
+    if (transaction.publishes != Publishes::kNo) request.route = Command::kByKeys;
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
     for (const auto& [sha, needed] : transaction.scripts) {
       if (needed) request.expectation.push_back(sha);
     }
     if (!request.expectation.empty()) request.expectation.insert(request.expectation.begin(), "SCRIPTS");
-    if (client.watched_slot) request.carrier = Request::Carrier::kWatched;
+    if (client.watched_slot) request.carrier = Command::Carrier::kWatched;
     // The next WATCH needs this one's link to be free, and a script with no key may touch any.
     if (client.watched_slot || slot == kNoSlot) call.run_alone();
     client.watched_slot.reset();

@@ -27,6 +27,7 @@ struct Login {
 
   Instant judged_at = Instant::min();
   std::string refusal;  // The error to give, if the last judgement was not an acceptance.
+  resp::Reason reason = resp::Reason::kOther;  // Of that error.
   bool being_checked = false;
   bool needs_no_password = false;  // It is the default user's, and any other password would do as well.
 

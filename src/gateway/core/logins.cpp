@@ -14,7 +14,7 @@ constexpr std::size_t kMaxIdle = 8;
 constexpr std::size_t kMaxChecksAtOnce = 64;
 constexpr std::size_t kMaxLoginsCompared = 8;  // With a new one of the same user.
 constexpr std::size_t kMaxPasswords = 4;
-constexpr std::string_view kNoLogin = "NOAUTH Authentication required.";
+constexpr std::string_view kNoLogin = text_of(resp::Reason::kNoAuth);
 constexpr std::string_view kNoNode = "TRYAGAIN The gateway reaches no node";
 
 void add_password(Login& login, const std::string& password) {
@@ -137,6 +137,7 @@ void Logins::conclude(Check& check, std::string_view refusal, const Attempt* ans
   check.login->being_checked = false;
   check.login->judged_at = answered != nullptr ? check.began : dialler_.host.now();
   check.login->refusal = refusal;
+  check.login->reason = resp::reason_of(refusal);
   for (std::unique_ptr<Attempt>& attempt : check.attempts) {
     const bool keep = attempt.get() == answered && attempt->ready() && idle_.size() < kMaxIdle;
     keep ? idle_.push_back(std::move(attempt)) : dialler_.retire(std::move(attempt));

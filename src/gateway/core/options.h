@@ -36,7 +36,7 @@ struct Options {
   std::size_t max_subscriber_links = 8192;
   std::size_t requests_per_client = 512;      // In flight.
   std::size_t session_window = 32768;         // A session with this many unsettled numbers takes no more.
-  std::size_t receipt_after_bytes = 8 << 10;  // Of an idle session's replies at one shard.
+  std::size_t release_after_bytes = 8 << 10;  // Of an idle session's replies at one shard.
   std::size_t large_reply = 128 << 10;        // A larger one is fetched once its client has room for it.
   std::size_t subscriber_backlog = 32 << 20;
 };

@@ -1,15 +1,11 @@
-// A shared link cannot be paused, and nothing shows beforehand how large a reply will be. So a node
-// undoes a request that has a large one, and answers LARGE. The forwarder sends it again once its client has
-// room, and only a few such at a time, since other clients' replies wait behind them.
-#include "base/numbers.h"
+#include "gateway/forwarding/large_replies.h"
+
 #include "base/testing.h"
-#include "gateway/forwarding/forwarder.h"
+#include "gateway/forwarding/link_pool.h"
+#include "gateway/forwarding/tags.h"
 
 namespace quorate::gateway {
 namespace {
-
-using Kind = Request::Kind;
-using State = Request::State;
 
 constexpr Duration kLookForRoomEvery = 2ms;
 // One whose client has taken no reply for this long looks only at each tending.
@@ -19,60 +15,48 @@ constexpr std::size_t kLargeBytesOnLink = 2 << 20;
 template <typename Test>
 bool any_from(const Request& first, Test test) {
   const Request* request = &first;
-  while (request != nullptr && !test(request->progress)) request = request->progress.later;
+  while (request != nullptr && !test(*request)) request = request->later;
   return request != nullptr;
 }
 
 }  // namespace
 
-void Forwarder::put_off_large(Request& request, std::string_view error) {
+void ReplyPace::put_off(Request& request, std::size_t bytes) {
   QUORATE_PROBE("a gateway puts off a large reply");
-  Request::Progress& progress = request.progress;
-  progress.large_reply = parse_decimal<std::size_t>(error.substr(error.find(' ') + 1)).value_or(1);
-  progress.troubled_since = kNever;
-  if (request.kind == Kind::kRead) request.kind = Kind::kScriptedRead;  // Its expectation needs a tag.
-  request.origin->reply_size_ = std::max(request.origin->reply_size_, progress.large_reply);
-  request.origin->small_replies_ = 0;
-  take_back(request);
-  advance(&request);
+  request.large_reply.bytes = bytes;
+  if (!request.is_tagged()) request.sent_as = Command::Kind::kScriptedRead;  // Its expectation needs a tag.
+  reply_size_ = std::max(reply_size_, bytes);
+  small_replies_ = 0;
 }
 
-// All that is sent behind a large reply goes in vain. So after one, a chain starts again with one request at
-// a time, and doubles that with each round of small replies.
-bool Forwarder::is_too_far_ahead(const Request& request) const {
-  std::size_t allowed = request.origin->small_replies_;
-  if (allowed >= options_.requests_per_client) return false;
-  const Request* ahead = request.progress.earlier;
-  for (; ahead != nullptr && allowed > 0; --allowed) ahead = ahead->progress.earlier;
+bool ReplyPace::is_too_far_ahead(const Request& request, std::size_t most) const {
+  if (small_replies_ >= most) return false;
+  const Request* ahead = request.earlier;
+  for (std::size_t allowed = small_replies_; ahead != nullptr && allowed > 0; --allowed)
+    ahead = ahead->earlier;
   return ahead != nullptr;
 }
 
-// For the first of a chain. If not, it waits, which counts towards no limit.
-bool Forwarder::may_fetch_large(Request& request, const DataLink& link) {
-  Request::Progress& progress = request.progress;
+std::optional<WaitUntil> ReplyPace::wait_for_room(Request& request, const DataLink& link, Instant now,
+                                                  Instant next_tending) const {
   // A number that waited for a slow reader would hold back its session's floor, and the shard would keep the
   // replies of all other clients. So a chain gives its numbers up, which it may once every send has been
   // refused. One that is in doubt cannot, and does not wait for its client.
-  if (any_from(request, [](const Request::Progress& each) { return each.in_doubt; })) return true;
-  const auto is_sent = [](const Request::Progress& each) { return each.state == State::kSent; };
-  const bool had_queued = progress.queued_at != kNever;
-  progress.queued_at = std::min(progress.queued_at, now_);
-  const bool has_room = request.origin->has_room_for(request.ticket, progress.large_reply);
-  if (request.session && !any_from(request, is_sent)) {
-    for (Request* each = &request; each != nullptr; each = each->progress.later) unnumber(*each);
+  if (any_from(request, [](const Request& each) { return each.in_doubt(); })) return std::nullopt;
+  Request::LargeReply& large = request.large_reply;
+  const bool had_queued = large.queued_at != kNever;
+  large.queued_at = std::min(large.queued_at, now);
+  const bool has_room = request.origin->has_room_for(request.command().ticket, large.bytes);
+  if (request.session && !any_from(request, [](const Request& each) { return each.sent() != nullptr; })) {
+    for (Request* each = &request; each != nullptr; each = each->later) Tags::settle(*each);
   }
   if (!request.session) {
-    if (std::exchange(progress.stored_read, false)) request.kind = Kind::kScriptedRead;
-    if (had_queued && link.large_bytes < kLargeBytesOnLink && has_room) return true;
+    if (!request.writes()) request.sent_as = Command::Kind::kScriptedRead;
+    if (had_queued && link.large_bytes < kLargeBytesOnLink && has_room) return std::nullopt;
   }
-  progress.troubled_since = kNever;
-  progress.state = State::kWaiting;
-  waiting_.push_back(&request);
-  const bool rests =
-      !has_room && now_ > std::max(progress.queued_at, request.origin->answered_at_) + kLongWait;
-  if (rests) progress.retry_at = next_tending_;
-  next_retry_ = std::min(next_retry_, rests ? next_tending_ : had_queued ? now_ + kLookForRoomEvery : now_);
-  return false;
+  request.trouble.since = kNever;
+  if (!has_room && now > std::max(large.queued_at, answered_at_) + kLongWait) return WaitUntil{next_tending};
+  return WaitUntil{had_queued ? now + kLookForRoomEvery : now, true};
 }
 
 }  // namespace quorate::gateway

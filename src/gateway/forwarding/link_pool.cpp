@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace quorate::gateway {
 namespace {
 
@@ -142,6 +144,14 @@ void LinkPool::give_back(DataLink& link, bool watching, Instant now) {
   user_.on_link_ready();
 }
 
+void LinkPool::end_watch(Origin& origin) {
+  origin.borrowed.watch_lost = false;
+  DataLink* const link = std::exchange(origin.borrowed.watch, nullptr);
+  if (link == nullptr) return;
+  QUORATE_CHECK(link->in_flight.empty());
+  give_back(*link, true, dialler_.host.now());
+}
+
 void LinkPool::dial(Profile& profile, NodeLinks& links, bool shared) {
   DataLink& link =
       *links_.emplace_back(std::make_unique<DataLink>(*this, profile, links, links.node, shared));
@@ -160,8 +170,8 @@ void LinkPool::fail_dial(DataLink& link, std::string_view why, bool denied) {
   links.backoff.fail(dialler_.host.now(), kLongestBackoff);
   links.denied = denied;
   ++links.dials_ended;
-  links.failure = denied ? std::string(why)
-                         : fmt::format("TRYAGAIN The gateway cannot reach {}: {}", links.node.text(), why);
+  links.failure = denied ? as_worded(resp::reason_of(why), why)
+                         : try_again(fmt::format("The gateway cannot reach {}: {}", links.node.text(), why));
 }
 
 void LinkPool::drop(DataLink& link, std::string_view why) {

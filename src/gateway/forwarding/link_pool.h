@@ -7,7 +7,9 @@
 #include <map>
 
 #include "gateway/core/link.h"
-#include "gateway/forwarding/request.h"
+#include "gateway/forwarding/errors.h"
+#include "gateway/forwarding/origin.h"
+#include "gateway/forwarding/timing.h"
 
 namespace quorate::gateway {
 
@@ -17,6 +19,8 @@ struct NodeLinks;
 class DataLink final : public Link {
  public:
   DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Address& node, bool shared);
+
+  bool is_served(Instant now) const { return now < served_at + kSilenceOfSickShard; }
 
   NodeLinks& links;
   const bool shared;
@@ -58,8 +62,8 @@ struct NodeLinks {
   std::uint64_t dials_ended = 1;        // Counts up.
   Instant greeted_at = Instant::min();  // When one last became ready.
   Backoff backoff;
-  std::string failure;  // Why the last dial failed, as an error's text.
-  bool denied = false;  // That was the login's fault.
+  resp::Refusal failure;  // Why the last dial failed.
+  bool denied = false;    // That was the login's fault.
   Instant wanted_at;
 };
 
@@ -113,6 +117,10 @@ class LinkPool {
   void give_back(DataLink& link, bool watching, Instant now);
   // The user hears of it as of any other loss.
   void drop(DataLink& link, std::string_view why);
+  // Closing the link takes its waiter off the node, and ends any offer to it.
+  void end_wait(DataLink& link) { drop(link, "the wait was ended"); }
+  // Takes back the link of the origin's watches, if it has one. That link must be idle.
+  void end_watch(Origin& origin);
 
   const std::list<std::unique_ptr<DataLink>>& links() const { return links_; }
   std::vector<DataLink*> busy_links() const;

@@ -16,7 +16,7 @@ constexpr unsigned kLooksAfterReplacement = 20;
 // its requests more patient, or a path that often drops out would never let a long one end.
 bool is_stalled(const DataLink& link) {
   return link.looks_unacknowledged >= 2 && std::ranges::none_of(link.in_flight, [&](const Request* request) {
-           return link.looks_unacknowledged < request->progress.looks_to_stall;
+           return link.looks_unacknowledged < request->trouble.looks_to_stall;
          });
 }
 
@@ -50,7 +50,7 @@ void Paths::tend(Instant now) {
       continue;
     }
     // Of the links that may be silent for long, one stands for all to its node until there is trouble.
-    const bool blocked = link.ready() && link.in_flight.front()->carrier == Request::Carrier::kBlocking;
+    const bool blocked = link.ready() && link.in_flight.front()->command().blocks();
     if (blocked && !is_stalled(link) && !scouts_.contains(link.node()) &&
         !looked_at.insert(link.node()).second)
       continue;
@@ -82,7 +82,7 @@ void Paths::replace_stalled_links() {
   for (const Address& node : std::exchange(answered_, {})) scouts_.erase(node);
   for (DataLink* const link : stalled) {
     QUORATE_PROBE("a gateway replaces a stalled link");
-    for (Request* const request : link->in_flight) request->progress.looks_to_stall += kLooksAfterReplacement;
+    for (Request* const request : link->in_flight) request->trouble.looks_to_stall += kLooksAfterReplacement;
     pool_.drop(*link, "its packets did not get through");
   }
 }

@@ -32,6 +32,7 @@ class Scene {
     return client;
   }
   void stall(unsigned gateway, Duration time) { gateways_[gateway].stall_until(stage.now() + time); }
+  gateway::Forwarder& forwarder(unsigned gateway) { return gateways_[gateway].core.forwarder(); }
   void pass(Duration time) { stage.run_to(stage.now() + time); }
   const resp::Reply& await(const Operation& operation) {
     while (operation.answered_at == kNever) {
@@ -157,13 +158,64 @@ void write_in_doubt_arrives_late(Scene& scene) {
     scene.stage.violate("a write in doubt ran after a later one", tag);
 }
 
+// A client that talks to forwarders directly.
+struct Traveller final : gateway::Origin {
+  Traveller() { id = 1'000'000; }
+  void on_answer(std::uint64_t /*ticket*/, std::uint32_t /*part*/, std::string_view reply) override {
+    answer = reply;
+  }
+
+  // It uses a private link, and so a session of its own.
+  std::string push(Scene& scene, gateway::Forwarder& forwarder, const std::string& key,
+                   std::string_view value) {
+    gateway::Command& command = forwarder.blank();
+    command.kind = gateway::Command::Kind::kWrite;
+    command.carrier = gateway::Command::Carrier::kPrivate;
+    command.slot = key_slot(key);
+    command.argument_count = 3;
+    gateway::append_bulks(command.arguments, std::array<std::string_view, 3>{"RPUSH", key, value});
+    forwarder.submit(*this, command);
+    if (forwarder.release(*this)) throw Violation{"a busy client was let go"};
+    forwarder.send_submitted(scene.stage.now());
+    while (requests() > 0) scene.pass(1ms);
+    return answer;
+  }
+
+  std::string answer;
+};
+
+// After a RESET, its write in doubt belongs to a former self.
+void client_moves_to_another_forwarder(Scene& scene) {
+  const std::string key = scene.key_in(scene.cluster.slots_of(0));
+  const auto login = std::make_shared<gateway::Login>();
+  gateway::Forwarder& from = scene.forwarder(0);
+  gateway::Forwarder& to = scene.forwarder(1);
+  Traveller client;
+  from.assign(client, login, resp::Protocol::kResp2);
+  client.push(scene, from, key, "first");
+  scene.cluster.delay_requests(0, 5s);
+  scene.cluster.refuse_writes(0, 3s);
+  if (!client.push(scene, from, key, "early").starts_with("-INDOUBT"))
+    throw Violation{"the scenario went another way"};
+  if (scene.stage.random.chance(0.5)) from.assign(client, nullptr, {});
+  scene.pass(scene.stage.any_scale(1ms, 2s));
+  while (!from.release(client)) scene.pass(1ms);
+  to.assign(client, login, resp::Protocol::kResp2);
+  const std::string later = client.push(scene, to, key, "later");
+  to.abandon(client);
+  to.assign(client, nullptr, {});
+  scene.pass(5s);
+  if (later != ":2\r\n" || scene.cluster.read({"LLEN", key}).integer != 2)
+    scene.stage.violate("a write in doubt ran after a later one", later);
+}
+
 }  // namespace
 
 Result run_scenarios(std::uint64_t seed, Detail detail) {
   Result result;
-  for (const auto scenario :
-       {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
-        waiters_are_served_in_order, function_reaches_a_new_shard, write_in_doubt_arrives_late}) {
+  for (const auto scenario : {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
+                              waiters_are_served_in_order, function_reaches_a_new_shard,
+                              write_in_doubt_arrives_late, client_moves_to_another_forwarder}) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);

@@ -60,7 +60,7 @@ class Trial {
     options.longest_block = stage_.any_scale(10ms, 20s);
     options.requests_per_client = random.chance(0.3) ? 1 + random.below(8) : 512;
     options.session_window = random.chance(0.5) ? 1 + random.below(16) : 32768;
-    options.receipt_after_bytes = random.chance(0.3) ? 8 : 8 << 10;
+    options.release_after_bytes = random.chance(0.3) ? 8 : 8 << 10;
     options.large_reply = random.chance(0.2) ? 4 + random.below(6) : 128 << 10;
     options.down_time = options.hold_time;
     if (!harsh_) return options;

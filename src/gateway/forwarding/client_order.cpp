@@ -1,0 +1,60 @@
+#include "gateway/forwarding/client_order.h"
+
+#include "gateway/forwarding/formers.h"
+
+namespace quorate::gateway {
+
+std::vector<std::string_view> PendingCancels::due_before(Slot slot, ShardIndex shard,
+                                                         const ShardMap& map) const {
+  std::vector<std::string_view> due;
+  for (const auto& [target, tag] : tags_) {
+    const bool covered = slot == kNoSlot && target < kSlotCount && map.owner(target) == shard;
+    if (covered || target == slot || target == sessions::Tag::for_shard(map[shard].id)) due.push_back(tag);
+  }
+  return due;
+}
+
+void PendingCancels::erase(Slot slot, const Shard& shard) {
+  tags_.erase(slot);
+  tags_.erase(sessions::Tag::for_shard(shard.id));
+}
+
+std::vector<Slot> PendingCancels::targets() const {
+  std::vector<Slot> targets;
+  for (auto next = tags_.begin(); next != tags_.end(); next = tags_.upper_bound(next->first))
+    targets.push_back(next->first);
+  return targets;
+}
+
+ClientOrder::ClientOrder() = default;
+ClientOrder::~ClientOrder() = default;
+
+void ClientOrder::append(Request& request) {
+  request.earlier = std::exchange(chain_ends_[request.command().slot], &request);
+  if (request.earlier != nullptr) request.earlier->later = &request;
+}
+
+void ClientOrder::remove(const Request& request) {
+  if (request.earlier != nullptr) request.earlier->later = request.later;
+  if (request.later != nullptr) {
+    request.later->earlier = request.earlier;
+  } else if (request.earlier != nullptr) {
+    chain_ends_[request.command().slot] = request.earlier;
+  } else {
+    chain_ends_.erase(request.command().slot);
+  }
+}
+
+void ClientOrder::trim() {
+  if (chain_ends_.empty()) chain_ends_.rehash(0);
+}
+
+void ClientOrder::take_turn(std::uint64_t ticket, std::uint64_t link, std::uint64_t publisher) {
+  if (turn_.publisher == 0) {
+    turn_.publisher = publisher;
+    publishes_on_ = link;
+  }
+  turn_.number = 2 * ticket + (turn_.may_overtake() || link != publishes_on_ ? 1 : 0);
+}
+
+}  // namespace quorate::gateway

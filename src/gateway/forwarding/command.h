@@ -1,0 +1,97 @@
+// What a client has asked of one shard. The client's side fills it in, and nothing changes it once it has
+// been submitted.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/core/shard_map.h"
+#include "sessions/tag.h"
+
+namespace quorate::gateway {
+
+inline constexpr Slot kNoSlot = sessions::Tag::kNoSlot;
+
+// The answer to a command that has not run, because its pinned shard is no longer as the command expects.
+inline constexpr std::string_view kShardLostSlots = "-TRYAGAIN The shard's slots have moved\r\n";
+
+// The part of a Command that owns no memory.
+struct CommandTraits {
+  enum class Kind : std::uint8_t {
+    kRead,
+    kScriptedRead,  // Its own error could pass for a refusal.
+    kWrite,         // It must run at most once.
+  };
+  enum class Carrier : std::uint8_t {
+    kShared,    // The link that all clients of its profile share.
+    kPrivate,   // A link of its own, because it is large or slow.
+    kBlocking,  // The same, and the node may be silent for long.
+    kWatch,     // A WATCH, on the link that the client then keeps.
+    kWatched,   // An EXEC, on that link.
+  };
+  // What chose the shard at which it sends messages through a hub.
+  enum Route : std::uint8_t {
+    kNoRoute = 0,
+    kByTag = 1 << 0,   // The channel's.
+    kByHome = 1 << 1,  // Its channel has no hash tag.
+    kByKeys = 1 << 2,  // It is a script or transaction, and the node says whether it has published.
+  };
+  // A timeout that is written afresh in each send.
+  struct Timeout {
+    Instant at = kNever;
+    std::uint32_t offset = 0;  // Where its argument goes in `arguments`, or 0 if there is none.
+    bool in_millis = false;
+  };
+
+  std::uint64_t ticket = 0;
+  std::uint32_t part = 0;
+  Kind kind = Kind::kRead;
+  Carrier carrier = Carrier::kShared;
+  Route route = kNoRoute;
+  // The gateway asks it for itself, and the client hears of no failure. It is worth no wait for a shard in
+  // trouble, and is a read on the shared link.
+  bool hasty = false;
+  // While its reply is a number other than 0, it goes again with that number as its last argument.
+  bool polls = false;
+  bool publishes = false;
+  bool runs_others = false;    // It is a script or a transaction, whose size says nothing of its work.
+  bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
+  // With no slot it goes to `pinned_shard`, or with none to the map's home.
+  Slot slot = kNoSlot;
+  ShardIndex pinned_shard = kNoShard;
+  std::optional<std::int64_t> recovery;  // The pinned shard's latest recovery, if that matters.
+  std::uint32_t preamble_commands = 0;
+  std::uint32_t argument_count = 0;
+  Timeout timeout;
+};
+
+struct Command : CommandTraits {
+  // For an EVALSHA whose script only one shard is known to have. At any other shard it goes as an EVAL.
+  struct Script {
+    std::shared_ptr<const std::string> body;
+    std::string_view eval_name;
+    int name_at = 0;  // The argument that says EVALSHA. The hash follows it.
+    ShardIndex known_at = kNoShard;
+  };
+
+  // Whether it takes effect in order with its client's other commands for the slot.
+  bool is_ordered() const { return pinned_shard == kNoShard; }
+  bool blocks() const { return carrier == Carrier::kBlocking; }
+  // Whether GATEWAY PLACE goes first. Its reply also shows that the node has read the command.
+  bool keeps_place() const { return blocks() && slot != kNoSlot; }
+  std::size_t size() const { return preamble.size() + arguments.size(); }
+
+  SlotSet slots;  // With `pinned_shard`, those that it is for, if it is not for any that the shard has.
+  // What follows the tag in a GATEWAY EXPECT that goes first, if any does.
+  std::vector<std::string> expectation;
+  // With `pinned_shard`, a node to take the place of its primary. The command changes that node's settings,
+  // goes as a read on a private link, and is not sent again if that link breaks.
+  std::unique_ptr<Address> pinned_node;
+  Script script;
+  std::string preamble;   // Whole commands to send first, whose replies are dropped.
+  std::string arguments;  // Of the command that counts, encoded.
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,117 @@
+#include "gateway/forwarding/encoding.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "base/testing.h"
+#include "gateway/forwarding/tags.h"
+
+namespace quorate::gateway {
+namespace {
+
+std::vector<std::string_view> switches_of(const Request& request) {
+  const Command& command = request.command();
+  std::vector<std::string_view> words;
+  if (command.carrier == Command::Carrier::kWatched && !QUORATE_BROKEN("N7_watch"))
+    words.emplace_back("WATCHED");
+  if (command.route == Command::kByKeys) words.emplace_back("MESSAGES");
+  if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
+  if (const commands::Turn& turn = request.origin->order.turn(); command.route != Command::kNoRoute)
+    words.insert(words.end(), {"TURN", {reinterpret_cast<const char*>(&turn), sizeof turn}});
+  return words;
+}
+
+// A read's stamp only sets its tag apart from those of reads that have no expectation.
+sessions::Tag tag_of(const Request& request, const ShardMap& map) {
+  if (!request.session)
+    return {.session = 1, .stamp = request.sent()->expects ? 1U : 0U, .slot = request.command().slot};
+  return {request.session->id(),
+          request.sequence,
+          request.session->floor(),
+          request.earlier != nullptr ? request.earlier->sequence : 0,
+          request.stamp,
+          target_of(request, map)};
+}
+
+void write_expectation(const Request& request, std::string_view tag, const ShardMap& map,
+                       resp::Writer& writer) {
+  const Command& command = request.command();
+  const std::vector<std::string_view> switches = switches_of(request);
+  const std::size_t cancels = request.sent()->cancels;
+  writer.array(command.expectation.size() + 2 * cancels + switches.size() + 3);
+  writer.raw("$7\r\nGATEWAY\r\n$6\r\nEXPECT\r\n");
+  writer.bulk(tag);
+  const auto due = request.origin->order.cancels.due_before(command.slot, request.last_send.shard, map);
+  for (std::size_t i = 0; i < cancels; ++i) {
+    writer.bulk("FENCE");
+    writer.bulk(due[i]);
+  }
+  for (const std::string_view word : switches) writer.bulk(word);
+  for (const std::string& word : command.expectation) writer.bulk(word);
+}
+
+void write_as_eval(const Command& command, resp::Writer& writer) {
+  QUORATE_PROBE("a gateway brings a script to another shard");
+  const std::string_view arguments = command.arguments;
+  std::string_view rest = arguments;
+  for (int i = 0; i < command.script.name_at; ++i) resp::skip_reply(rest);
+  writer.raw(arguments.substr(0, arguments.size() - rest.size()));
+  for (const std::string_view word : {command.script.eval_name, std::string_view(*command.script.body)}) {
+    resp::skip_reply(rest);
+    writer.bulk(word);
+  }
+  writer.raw(rest);
+}
+
+void write_with_timeout(const Command& command, Duration left, resp::Writer& writer) {
+  const std::string_view arguments = command.arguments;
+  const long long millis = std::max(to_millis(left + 999us), 1LL);
+  writer.raw(arguments.substr(0, command.timeout.offset));
+  writer.bulk(command.timeout.in_millis ? std::to_string(millis)
+                                        : fmt::format("{}.{:03}", millis / 1000, millis % 1000));
+  writer.raw(arguments.substr(command.timeout.offset));
+}
+
+void write_next_poll(std::string_view arguments, std::int64_t number, resp::Writer& writer) {
+  writer.raw(arguments.substr(0, arguments.rfind('$')));
+  writer.bulk_integer(number);
+}
+
+}  // namespace
+
+bool has_expectation(const Request& request) {
+  return !request.command().expectation.empty() || !switches_of(request).empty();
+}
+
+void encode(const Request& request, const ShardMap& map, Instant now, Duration longest_block,
+            resp::Buffer& out) {
+  const Command& command = request.command();
+  const bool cancelling = request.is_cancelling();
+  resp::Writer writer(out);
+  std::array<char, sessions::Tag::kSize> bytes;
+  const std::string_view tag(bytes.data(), bytes.size());
+  if (request.is_tagged()) tag_of(request, map).encode(bytes.data());
+  if (!cancelling) {
+    if (request.sent()->expects) write_expectation(request, tag, map, writer);
+    if (command.keeps_place())
+      writer.bulks(std::array<std::string_view, 3>{"GATEWAY", "PLACE", std::to_string(request.place)});
+    out.append(command.preamble);
+  }
+  const std::size_t count = cancelling ? 2 : command.argument_count;
+  if (request.is_tagged()) {
+    writer.array(count + 2);
+    writer.raw("$6\r\nTAGGED\r\n");
+    writer.bulk(tag);
+  } else {
+    writer.array(count);
+  }
+  if (cancelling) return writer.raw(kCancelArguments);
+  if (command.script.body && command.script.known_at != request.last_send.shard)
+    return write_as_eval(command, writer);
+  if (request.poll_number != 0) return write_next_poll(command.arguments, request.poll_number, writer);
+  if (command.timeout.offset == 0) return writer.raw(command.arguments);
+  write_with_timeout(command, std::min(command.timeout.at, now + longest_block) - now, writer);
+}
+
+}  // namespace quorate::gateway

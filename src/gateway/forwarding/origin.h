@@ -1,0 +1,91 @@
+// A client, as the forwarder sees it.
+#pragma once
+
+#include "gateway/forwarding/client_order.h"
+#include "gateway/forwarding/large_replies.h"
+#include "gateway/forwarding/written_shards.h"
+
+namespace quorate::gateway {
+
+struct Profile;
+
+// It must outlive its requests.
+class Origin {
+ public:
+  // What the client's end means for its requests.
+  struct Ending {
+    Instant patient_until = kNever;  // After this, nothing of its own waits for a shard.
+    bool gone = false;               // Nothing more is sent for it.
+    bool unblocked = false;          // Its blocking commands are to end.
+    bool wait_ended = false;         // One of them has been ended, so no later one starts.
+  };
+  // The private links that it keeps.
+  struct Borrowed {
+    std::vector<DataLink*> blocked;
+    DataLink* watch = nullptr;
+    bool watch_lost = false;
+  };
+
+  // Called once for each command, perhaps from inside send_submitted(). It must not call the forwarder.
+  virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
+
+  virtual bool has_room_for(std::uint64_t /*ticket*/, std::size_t /*reply_bytes*/) const { return true; }
+  // Whether the client has closed its end by now. It costs a system call.
+  virtual bool has_hung_up() const { return false; }
+  // A write of its own has been refused, or left in doubt. on_answer() follows.
+  virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
+
+  std::size_t requests() const { return requests_; }
+  std::size_t request_bytes() const { return request_bytes_; }
+  void add_request(const Command& command) { ++requests_, request_bytes_ += command.size(); }
+  void remove_request(const Command& command) { --requests_, request_bytes_ -= command.size(); }
+
+  // A node has given the final reply to the command with this ticket.
+  void note_answer(std::uint64_t ticket, ShardIndex shard);
+  // Whether the client has a reply, or a command, for a healthy shard behind this command for another one.
+  bool is_held_up_by(std::uint64_t ticket, ShardIndex shard, const ShardMap& map) const;
+
+  std::uint64_t id = 0;
+  Profile* profile = nullptr;  // It may change only while there is no request and no watch.
+  ClientOrder order;
+  ReplyPace pace;
+  Ending ending;
+  Borrowed borrowed;
+  WrittenShards written_shards;
+  bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
+  bool denied = false;            // A request has failed because the nodes no longer accept its login.
+  bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.
+  std::optional<Slot> held_back;  // The slot of a command that waits for its requests to end.
+  bool is_internal = false;       // It is no client.
+
+ protected:
+  ~Origin() = default;
+
+ private:
+  std::size_t requests_ = 0;
+  std::size_t request_bytes_ = 0;
+  std::uint64_t answered_through_ = 0;  // The highest ticket that a node has answered, plus 1,
+  ShardIndex answered_by_ = kNoShard;   // and at which shard.
+};
+
+// For what the gateway sends by itself.
+struct InternalOrigin : Origin {
+  InternalOrigin() { is_internal = true; }
+  virtual ~InternalOrigin() = default;
+  void on_answer(std::uint64_t /*ticket*/, std::uint32_t /*part*/, std::string_view /*reply*/) override {}
+};
+
+inline void Origin::note_answer(std::uint64_t ticket, ShardIndex shard) {
+  if (ticket < answered_through_) return;
+  answered_through_ = ticket + 1;
+  answered_by_ = shard;
+}
+
+inline bool Origin::is_held_up_by(std::uint64_t ticket, ShardIndex shard, const ShardMap& map) const {
+  if (answered_through_ > ticket + 1 && answered_by_ != shard) return true;
+  if (!held_back) return false;
+  const ShardIndex next = *held_back == kNoSlot ? map.home() : map.owner(*held_back);
+  return next != kNoShard && next != shard && map[next].state == Shard::State::kServing;
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,343 @@
+#include "gateway/forwarding/sender.h"
+
+#include <fmt/core.h>
+
+#include "base/testing.h"
+#include "gateway/forwarding/encoding.h"
+#include "gateway/forwarding/timing.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr Duration kLinksKeepComing = 1s;
+constexpr int kTriesAtRetiredShard = 8;
+
+// The gateway cannot tell which of the requests that a node had in hand has ended it, if any has.
+bool ends_nodes(const Request& request) {
+  return request.trouble.deaths >= (request.command().runs_others ? 2 : 3);
+}
+
+// What has been sent cannot be taken back. Clients that time out and connect again would otherwise lengthen
+// the node's queue without end, with requests that nobody waits for.
+bool is_backlogged(const DataLink& link, const Request& request, Instant now) {
+  if (link.in_flight.empty()) return false;
+  const Duration behind = now - link.in_flight.front()->last_send.at;
+  if (request.command().hasty) return behind > hasty_wait(request.command().polls);
+  return behind > kLongestQueue && link.is_served(now) && !request.last_send.happened;
+}
+
+// The next request of a chain has waited for the same trouble, unless it may pass where this one could not.
+void pass_on_trouble(const Request& refused) {
+  Request* const next = refused.later;
+  if (next == nullptr || next->in_doubt()) return;
+  const bool may_pass = refused.error.reason == resp::Reason::kNoReplicas && !next->surely_writes();
+  next->trouble.since = may_pass ? kNever : std::min(next->trouble.since, refused.trouble.since);
+}
+
+}  // namespace
+
+void Sender::advance(Request* request, Instant now) {
+  while (request != nullptr && request->is_behind()) {
+    Request* const later = request->later;
+    if (!try_send(*request, now)) return;
+    request = later;
+  }
+}
+
+bool Sender::try_send(Request& request, Instant now) {
+  const ShardIndex shard = shard_for(request);
+  count_death(request);
+  if (request.earlier != nullptr) return try_to_follow(request, shard, now);
+  if (request.origin->ending.gone || request.trouble.hopeless) return meet(Obstacle::kFinal, request, now);
+  if (must_not_run(request, shard)) {
+    if (!request.in_doubt() || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request, now), true;
+    QUORATE_PROBE("a gateway cancels a request that may have run");
+    request.trouble.doubt = Doubt::kCancelling;
+  }
+  return try_first(request, shard, now);
+}
+
+ShardIndex Sender::shard_for(const Request& request) const {
+  const Command& command = request.command();
+  if (command.slot != kNoSlot) return map_.owner(command.slot);
+  if (command.pinned_shard != kNoShard) return command.pinned_shard;
+  // Only the shard that may have run it can say so.
+  return request.in_doubt() ? request.last_send.shard : map_.home();
+}
+
+// A node has died if it closed the link, and its shard has then gone on without it.
+void Sender::count_death(Request& request) const {
+  std::unique_ptr<Address>& node = request.trouble.broken_by;
+  if (!node || request.command().pinned_node) return;
+  const Shard& shard = map_[request.last_send.shard];
+  if (shard.primary == *node || std::ranges::count(shard.replicas, *node) != 0) return;
+  node.reset();
+  ++request.trouble.deaths;
+}
+
+// It first brings up to date whether the client's watch or wait has ended.
+bool Sender::must_not_run(Request& request, ShardIndex shard) {
+  const Command& command = request.command();
+  Origin& origin = *request.origin;
+  if (command.carrier == Command::Carrier::kWatched) {
+    const Origin::Borrowed& borrowed = origin.borrowed;
+    if (borrowed.watch != nullptr && (shard == kNoShard || borrowed.watch->node() != map_[shard].primary))
+      parts_.pool.drop(*borrowed.watch, "it no longer serves the slot");
+    if ((borrowed.watch_lost || borrowed.watch == nullptr) && !QUORATE_BROKEN("N7_watch")) return true;
+  } else if (command.blocks()) {
+    // A gateway that was stalled may read a node's answer before it reads of its client's end (N11).
+    const bool has_waited = request.last_send.happened || request.place != 0;
+    if (has_waited && request.writes() && !QUORATE_BROKEN("N11_poll") && origin.has_hung_up())
+      origin.ending.unblocked = true;
+    if (origin.ending.unblocked && (origin.ending.wait_ended || has_waited)) return true;
+  }
+  return lost_its_slots(command) || ends_nodes(request) || request.trouble.last_word;
+}
+
+bool Sender::lost_its_slots(const Command& command) const {
+  const ShardIndex shard = command.pinned_shard;
+  if (shard == kNoShard || command.pinned_node) return false;
+  if (command.recovery && command.recovery != map_[shard].recovery) return true;
+  return map_.retired(shard) || !(command.slots - map_.slots_of(shard)).empty();
+}
+
+bool Sender::try_first(Request& request, ShardIndex shard, Instant now) {
+  if (shard == kNoShard) {
+    request.error =
+        map_.known() ? resp::Reason::kNoShard : try_again("The gateway has no map of the cluster yet");
+    parts_.directory.refresh();
+    return meet(Obstacle::kNotReady, request, now);
+  }
+  if (is_past_hope(request, shard, now)) return true;
+  if (request.command().publishes) {
+    const Instant from = parts_.health.publish_from(shard, now);
+    if (now < from) return meet(Obstacle::kNotReady, request, now, from);
+  }
+  Origin& origin = *request.origin;
+  if (request.goes_as_write() && !origin.order.formers.empty()) {
+    if (const Former* const former = parts_.formers.awaited_by(origin, request.command().slot, shard)) {
+      request.error = try_again("A write of this connection's earlier user is still in doubt");
+      request.last_send.shard = shard;
+      origin.denied |= former->denied;
+      return meet(origin.denied ? Obstacle::kFinal : Obstacle::kNotReady, request, now);
+    }
+  }
+  return try_link(request, shard, now);
+}
+
+bool Sender::try_link(Request& request, ShardIndex shard, Instant now) {
+  const Command& command = request.command();
+  Origin& origin = *request.origin;
+  NodeLinks& links = command.pinned_node ? parts_.pool.want(*origin.profile, *command.pinned_node, now)
+                                         : parts_.pool.primary_of(*origin.profile, shard);
+  if (DataLink* const link = link_for(request, links, now)) {
+    if (is_backlogged(*link, request, now)) return meet(Obstacle::kBacklog, request, now);
+    if (request.large_reply.bytes > 0) {
+      if (const auto wait = origin.pace.wait_for_room(request, *link, now, parts_.next_tending))
+        return parts_.room.add(request, *wait), false;
+    }
+    return send(request, shard, *link, now), true;
+  }
+  request.last_send.shard = shard;
+  const Dialler& dialler = parts_.dialler;
+  if ((dialler.is_busy(links.node) && !links.denied && !request.in_doubt()) ||
+      (dialler.is_crowded(links.node) && now < links.greeted_at + kLinksKeepComing))
+    return meet(Obstacle::kBacklog, request, now);
+  if (!links.backoff.failing()) return meet(Obstacle::kNotReady, request, now);
+  request.error = links.failure;
+  // A blocked command is in doubt whenever its link ends, and its client would take the silence for the wait.
+  if (links.denied && (!request.in_doubt() || command.blocks())) {
+    origin.denied |= !command.pinned_node && !command.hasty;
+    return meet(Obstacle::kFinal, request, now);
+  }
+  parts_.directory.refresh();
+  return meet(links.denied || command.pinned_node ? Obstacle::kNotReady : Obstacle::kShardFailed, request,
+              now);
+}
+
+// A request may leave before the one ahead of it is answered only if it travels right behind it. A read's
+// reply is then dropped if that one must go again, and the node runs a write only if that one has run.
+bool Sender::try_to_follow(Request& request, ShardIndex shard, Instant now) {
+  const Request& earlier = *request.earlier;
+  const Sent* const ahead = earlier.sent();
+  const Origin& origin = *request.origin;
+  if (ahead == nullptr || ahead->overtaken || !ahead->link->shared || earlier.last_send.shard != shard ||
+      request.command().carrier != Command::Carrier::kShared || origin.ending.gone ||
+      request.trouble.hopeless || request.trouble.last_word || request.large_reply.bytes > 0 ||
+      ends_nodes(request) || is_backlogged(*ahead->link, request, now) ||
+      origin.pace.is_too_far_ahead(request, options_.requests_per_client)) {
+    return false;
+  }
+  if (request.command().publishes && now < parts_.health.publish_from(shard, now)) return false;
+  if (request.goes_as_write()) {
+    if (!earlier.goes_as_write() && !QUORATE_BROKEN("N7_write_waits")) return false;
+    const auto& session =
+        request.session ? request.session : parts_.tags.shared_session(*origin.profile, shard);
+    if (earlier.goes_as_write() && earlier.session != session) return false;
+  }
+  send(request, shard, *ahead->link, now);
+  return true;
+}
+
+DataLink* Sender::link_for(Request& request, NodeLinks& links, Instant now) {
+  using enum Command::Carrier;
+  const Origin& origin = *request.origin;
+  const Command::Carrier carrier = request.command().carrier;
+  if (carrier == kShared || request.is_cancelling())
+    return parts_.pool.shared_link(*origin.profile, links, now);
+  if (DataLink* const watch = origin.borrowed.watch;
+      watch != nullptr && (carrier == kWatch || carrier == kWatched)) {
+    if (&watch->links == &links) return watch;
+    parts_.pool.drop(*watch, "it no longer serves the slot");
+  }
+  return parts_.pool.borrow(*origin.profile, links, request.dialled, now);
+}
+
+void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant now) {
+  const Command& command = request.command();
+  Origin& origin = *request.origin;
+  if (QUORATE_BROKEN("N5_same_tag")) Tags::settle(request);
+  if (request.goes_as_write() && !request.session) parts_.tags.number(request, shard, now);
+  if (request.last_send.happened) ++parts_.dialler.stats.resends;
+  // A blocked client that follows its slot from one owner to the next is in no trouble.
+  if (command.keeps_place() && request.last_send.epoch != map_[shard].epoch &&
+      map_[shard].state == Shard::State::kServing)
+    request.trouble.since = kNever;
+  request.trouble.broken_by.reset();
+  request.last_send = {
+      true, shard, request.session ? request.session->floor() : 0, map_.era(), map_[shard].epoch, now};
+  const bool cancels = request.session && !origin.order.cancels.empty() && !QUORATE_BROKEN("N7_fence");
+  const std::size_t named = cancels ? origin.order.cancels.due_before(command.slot, shard, map_).size() : 0;
+  request.attempt = Sent{&link, named, named > 0 || has_expectation(request)};
+  if (command.route != Command::kNoRoute) {
+    const std::uint64_t publisher = (std::hash<std::string>()(parts_.dialler.gateway_id) + 2 * origin.id) | 1;
+    origin.order.take_turn(command.ticket, link.number(), publisher);
+  }
+  if (command.blocks() && !link.shared) {
+    link.borrower = &origin;
+    origin.borrowed.blocked.push_back(&link);
+  }
+  link.shard = shard;
+  if (link.in_flight.empty()) link.busy_since = now;
+  link.in_flight.push_back(&request);
+  link.large_bytes += request.large_reply.bytes;
+  encode(request, map_, now, options_.longest_block, link.output());
+  link.flush();
+}
+
+Situation Sender::situation_of(const Request& request, Obstacle obstacle) const {
+  const Command& command = request.command();
+  const Origin& origin = *request.origin;
+  return {.obstacle = obstacle,
+          .troubled_since = request.trouble.since,
+          .patient_until = origin.ending.patient_until,
+          .hasty_wait = command.hasty ? std::optional(hasty_wait(command.polls)) : std::nullopt,
+          .in_doubt = request.in_doubt(),
+          .shard_is_gone = request.trouble.failures > kTriesAtRetiredShard && command.slot == kNoSlot &&
+                           !std::ranges::binary_search(map_.active(), shard_for(request)),
+          .holds_up_others = origin.is_held_up_by(command.ticket, request.last_send.shard, map_),
+          .client_is_gone = origin.ending.gone};
+}
+
+// Returns true if it has given the request up. The wait of one in doubt goes by the shard that may have run
+// it.
+bool Sender::is_past_hope(Request& request, ShardIndex shard, Instant now) {
+  const bool writes = request.surely_writes();
+  const ShardHealth health = parts_.health.of(request.in_doubt() ? request.last_send.shard : shard, writes);
+  const Decision decision = decide(situation_of(request, Obstacle::kNone), health, options_, now);
+  if (const Refuse* const refuse = std::get_if<Refuse>(&decision.action);
+      refuse && *refuse == Refuse::kWithShardsError) {
+    request.error = parts_.health.error_of(shard, writes);
+    request.last_send.shard = shard;
+  }
+  return carry_out(decision, request, now);
+}
+
+bool Sender::meet(Obstacle obstacle, Request& request, Instant now, Instant retry_at) {
+  Instant& since = request.trouble.since;
+  if (obstacle != Obstacle::kFinal) since = obstacle == Obstacle::kBacklog ? kNever : std::min(since, now);
+  const ShardIndex shard = request.last_send.shard;
+  if (obstacle == Obstacle::kShardFailed && !request.command().hasty)
+    parts_.health.note_failure(shard, request.writes(), request.error, now);
+  ShardHealth health = parts_.health.of(shard, request.writes());
+  if (shard_for(request) != shard) health.outage = {};  // Its next attempt goes elsewhere.
+  Situation situation = situation_of(request, obstacle);
+  situation.retry_at = retry_at;
+  return carry_out(decide(situation, health, options_, now), request, now);
+}
+
+// Returns true if it has given the request up.
+bool Sender::carry_out(const Decision& decision, Request& request, Instant now) {
+  if (decision.starts_holding_up) parts_.health.note_holding_up(request.last_send.shard, now);
+  if (const WaitUntil* const wait = std::get_if<WaitUntil>(&decision.action)) parts_.room.add(request, *wait);
+  const Refuse* const refuse = std::get_if<Refuse>(&decision.action);
+  if (refuse == nullptr) return false;
+  if (*refuse == Refuse::kAsOverloaded) request.error = try_again("The shard is overloaded");
+  give_up(request, now);
+  return true;
+}
+
+void Sender::give_up(Request& request, Instant now) {
+  const Command& command = request.command();
+  Origin& origin = *request.origin;
+  pass_on_trouble(request);
+  resp::Refusal error =
+      request.error.text.empty() ? try_again("The gateway could get no link to the shard") : request.error;
+  if (const ShardIndex shard = request.last_send.shard;
+      shard != kNoShard && resp::is_kind_of(error.reason, resp::Reason::kTryAgain) &&
+      map_[shard].state == Shard::State::kDown)
+    error = try_again(map_[shard].why);
+  if (request.in_doubt() && !origin.is_internal) {
+    QUORATE_PROBE("a gateway answers INDOUBT");
+    origin.doubted = true;
+    origin.order.cancels.add({request.session->id(), request.sequence, request.last_send.floor, 0,
+                              request.stamp, target_of(request, map_)});
+    error = as_doubt(error);
+  }
+  if (request.writes() && (command.runs_others || !command.publishes))
+    origin.on_write_failed(command.ticket, request.in_doubt());
+  Stats& stats = parts_.dialler.stats;
+  if (!origin.is_internal && !command.hasty)
+    ++(now >= origin.ending.patient_until ? stats.abandoned
+       : request.in_doubt()               ? stats.in_doubt
+                                          : stats.refused);
+  resp::Buffer reply;
+  resp::Writer(reply).error(error.text);
+  settle(request, reply.view(), now);
+}
+
+void Sender::settle_as_not_run(Request& request, Instant now) {
+  const Command& command = request.command();
+  Origin& origin = *request.origin;
+  if (request.trouble.last_word) {
+    request.error = *request.trouble.last_word;
+    request.trouble.doubt = Doubt::kNone;
+    return void(meet(Obstacle::kFinal, request, now));
+  }
+  if (ends_nodes(request)) {
+    ++parts_.dialler.stats.refused;
+    return settle(request,
+                  fmt::format("-ERR The command did not run. It is not sent again, since {} "
+                              "primaries failed while they had it\r\n",
+                              request.trouble.deaths),
+                  now);
+  }
+  const bool unblocked = command.blocks() && origin.ending.unblocked;
+  origin.ending.wait_ended |= unblocked && command.keeps_place();
+  if (command.pinned_shard != kNoShard && !unblocked) return settle(request, kShardLostSlots, now);
+  settle(request, origin.profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n", now);
+}
+
+void Sender::settle(Request& request, std::string_view reply, Instant now) {
+  const Command& command = request.command();
+  Origin& origin = *request.origin;
+  if (command.is_ordered()) origin.order.remove(request);
+  Tags::settle(request);
+  if (command.carrier == Command::Carrier::kWatched) parts_.pool.end_watch(origin);
+  origin.pace.note_answer(reply.size(), now);
+  origin.remove_request(command);
+  origin.on_answer(command.ticket, command.part, reply);
+  parts_.requests.free(request);
+}
+
+}  // namespace quorate::gateway
