@@ -91,7 +91,7 @@ Json ask_to_recover(client::Client& client, const Json& request, const RecoverAr
     try {
       return tools::administer(client, "RECOVER", request);
     } catch (const client::RefusedError& error) {
-      if (!std::string_view(error.what()).ends_with("ask again") || os::now() >= deadline) throw;
+      if (error.reason != resp::Reason::kAskAgain || os::now() >= deadline) throw;
     }
   }
 }

@@ -74,9 +74,11 @@ enum Flag : Flags {
   kConfidential = 1ULL << 39,   // It shows or changes users, settings or other clients' keys.
   kIrrevocable = 1ULL << 40,    // A transaction that is rolled back cannot undo it.
   kAwaitsDisks = 1ULL << 41,
-  kSorts = 1ULL << 42,        // It takes a list, a set or a sorted set.
-  kRepeatsKeys = 1ULL << 43,  // It may write one key twice, and each write has its event.
-  kMovesData = 1ULL << 44,    // From its first key to its second.
+  kSorts = 1ULL << 42,         // It takes a list, a set or a sorted set.
+  kRepeatsKeys = 1ULL << 43,   // It may write one key twice, and each write has its event.
+  kMovesData = 1ULL << 44,     // From its first key to its second.
+  kReturnsPairs = 1ULL << 45,  // With no WITHSCORES, its reply can hold pairs, which RESP3 nests differently.
+  kNoWithScores = 1ULL << 46,  // It reads a sorted set, and any WITHSCORES among its arguments is data.
 };
 
 // The family that documentation lists it under. Most are ACL categories too.

@@ -11,44 +11,6 @@ namespace {
 
 using namespace keyspace;  // NOLINT(google-build-using-namespace)
 
-// Any other command's event has its own name.
-constexpr std::pair<std::string_view, std::string_view> kRenamed[] = {
-    {"setnx", "set"},
-    {"setex", "set"},
-    {"psetex", "set"},
-    {"getset", "set"},
-    {"mset", "set"},
-    {"msetnx", "set"},
-    {"msetex", "set"},
-    {"bitop", "set"},
-    {"incr", "incrby"},
-    {"decr", "incrby"},
-    {"decrby", "incrby"},
-    {"bitfield", "setbit"},
-    {"pfmerge", "pfadd"},
-    {"hmset", "hset"},
-    {"hsetnx", "hset"},
-    {"hsetex", "hset"},
-    {"hgetdel", "hdel"},
-    {"geoadd", "zadd"},
-    {"zincrby", "zincr"},
-    {"blpop", "lpop"},
-    {"brpop", "rpop"},
-    {"bzpopmin", "zpopmin"},
-    {"bzpopmax", "zpopmax"},
-    {"georadius", "georadiusstore"},
-    {"georadiusbymember", "georadiusstore"},
-    {"copy", "copy_to"},
-    {"sort", "sortstore"},
-    {"rename", "rename_to"},
-    {"renamenx", "rename_to"},
-    {"xgroup|create", "xgroup-create"},
-    {"xgroup|setid", "xgroup-setid"},
-    {"xgroup|destroy", "xgroup-destroy"},
-
-    {"xgroup|delconsumer", "xgroup-delconsumer"},
-};
-
 // Whether one of these words is among the options from `first` on. They end at the first word that is none,
 // so that a member or value which is spelled like one is not taken for it.
 bool has_option(const Call& call, std::size_t first, std::initializer_list<std::string_view> wanted) {
@@ -64,13 +26,102 @@ bool has_option(const Call& call, std::size_t first, std::initializer_list<std::
   return false;
 }
 
-// Whether the command that has just stored a string or field gave it a deadline, and did not merely keep one.
-bool gives_deadline(const Call& call) {
-  const std::string_view name = call.command.name;
-  if (name == "setex" || name == "psetex") return true;
-  if (name != "set" && name != "msetex" && name != "hsetex") return false;
-  const std::size_t first = name == "set" ? 3 : name == "hsetex" ? 2 : 2 + 2 * *parse_integer(call[1]);
+bool always(const Call& /*call*/) { return true; }
+bool never(const Call& /*call*/) { return false; }
+bool has_persist(const Call& call) { return call.is(2, "persist"); }
+
+bool has_expiry(const Call& call, std::size_t first) {
   return has_option(call, first, {"ex", "px", "exat", "pxat"});
+}
+template <std::size_t kFirst>
+bool has_expiry_from(const Call& call) {
+  return has_expiry(call, kFirst);
+}
+bool has_expiry_after_pairs(const Call& call) { return has_expiry(call, 2 + 2 * *parse_integer(call[1])); }
+
+bool pops_at(const Call& call, std::string_view end) {
+  return call.is(call.size() - (parse_integer(call.args.back()) ? 3 : 1), end);
+}
+std::string_view lmpop_event(const Call& call, std::string_view /*key*/) {
+  return pops_at(call, "left") ? "lpop" : "rpop";
+}
+std::string_view zmpop_event(const Call& call, std::string_view /*key*/) {
+  return pops_at(call, "min") ? "zpopmin" : "zpopmax";
+}
+std::string_view smove_event(const Call& call, std::string_view key) {
+  return key == call[1] ? "srem" : "sadd";
+}
+std::string_view zadd_event(const Call& call, std::string_view /*key*/) {
+  return has_option(call, 2, {"incr"}) ? "zincr" : "zadd";
+}
+
+// How a command's events differ from the usual, which is one event with the command's own name.
+struct EventRule {
+  std::string_view event;
+  std::string_view (*choose)(const Call& call, std::string_view key) = nullptr;  // The event, if that varies.
+  // Whether it gave the string or field that it stored a deadline, and did not merely keep one.
+  bool (*gives_deadline)(const Call& call) = never;
+  bool (*persists)(const Call& call) = never;  // Whether it removed the fields' deadlines.
+  // Its event also stands for pops, deadlines and changes of a stream, which otherwise have their own or
+  // none.
+  bool names_all_effects = false;
+};
+
+constexpr std::pair<std::string_view, EventRule> kEventRules[] = {
+    {"setnx", {.event = "set"}},
+    {"setex", {.event = "set", .gives_deadline = always}},
+    {"psetex", {.event = "set", .gives_deadline = always}},
+    {"getset", {.event = "set"}},
+    {"mset", {.event = "set"}},
+    {"msetnx", {.event = "set"}},
+    {"msetex", {.event = "set", .gives_deadline = has_expiry_after_pairs}},
+    {"bitop", {.event = "set"}},
+    {"incr", {.event = "incrby"}},
+    {"decr", {.event = "incrby"}},
+    {"decrby", {.event = "incrby"}},
+    {"bitfield", {.event = "setbit"}},
+    {"pfmerge", {.event = "pfadd"}},
+    {"hmset", {.event = "hset"}},
+    {"hsetnx", {.event = "hset"}},
+    {"hsetex", {.event = "hset", .gives_deadline = has_expiry_from<2>}},
+    {"hgetdel", {.event = "hdel"}},
+    {"geoadd", {.event = "zadd"}},
+    {"zincrby", {.event = "zincr"}},
+    {"blpop", {.event = "lpop"}},
+    {"brpop", {.event = "rpop"}},
+    {"bzpopmin", {.event = "zpopmin"}},
+    {"bzpopmax", {.event = "zpopmax"}},
+    {"georadius", {.event = "georadiusstore"}},
+    {"georadiusbymember", {.event = "georadiusstore"}},
+    {"copy", {.event = "copy_to"}},
+    {"sort", {.event = "sortstore"}},
+    {"rename", {.event = "rename_to"}},
+    {"renamenx", {.event = "rename_to"}},
+    {"xgroup|create", {.event = "xgroup-create", .names_all_effects = true}},
+    {"xgroup|setid", {.event = "xgroup-setid", .names_all_effects = true}},
+    {"xgroup|destroy", {.event = "xgroup-destroy", .names_all_effects = true}},
+    {"xgroup|delconsumer", {.event = "xgroup-delconsumer", .names_all_effects = true}},
+    {"set", {.gives_deadline = has_expiry_from<3>}},
+    {"smove", {.choose = smove_event}},
+    {"zadd", {.choose = zadd_event}},
+    {"lmpop", {.choose = lmpop_event}},
+    {"blmpop", {.choose = lmpop_event}},
+    {"zmpop", {.choose = zmpop_event}},
+    {"bzmpop", {.choose = zmpop_event}},
+    {"hpersist", {.persists = always}},
+    {"hgetex", {.persists = has_persist}},
+    {"ltrim", {.names_all_effects = true}},
+    {"restore", {.names_all_effects = true}},
+    {"xadd", {.names_all_effects = true}},
+    {"xdel", {.names_all_effects = true}},
+    {"xsetid", {.names_all_effects = true}},
+};
+
+const EventRule& rule_of(const Call& call) {
+  static const StringMap<EventRule> rules(std::begin(kEventRules), std::end(kEventRules));
+  static constexpr EventRule kUsual;
+  const auto found = rules.find(call.command.name);
+  return found == rules.end() ? kUsual : found->second;
 }
 
 char class_of(const Command& command) {
@@ -91,28 +142,19 @@ char class_of(const Command& command) {
     case Group::kStream:
       return 't';
     default:
-      return command.name == "sort" ? 'l' : 'g';
+      return command.has(kSorts) ? 'l' : 'g';
   }
 }
 
 KeyEvent own_event(const Call& call, std::string_view key) {
-  static const StringMap<std::string_view> renamed(std::begin(kRenamed), std::end(kRenamed));
-  const std::string_view name = call.command.name;
-  const char event_class = class_of(call.command);
-  if (const auto found = renamed.find(name); found != renamed.end()) return {event_class, found->second};
-  if (name == "smove") return {event_class, key == call[1] ? "srem" : "sadd"};
-  if (name == "zadd" && has_option(call, 2, {"incr"})) return {event_class, "zincr"};
-  if (name.ends_with("mpop")) {
-    const std::size_t end_at = call.size() - (parse_integer(call.args.back()) ? 3 : 1);
-    if (event_class == 'l') return {event_class, call.is(end_at, "left") ? "lpop" : "rpop"};
-    return {event_class, call.is(end_at, "min") ? "zpopmin" : "zpopmax"};
-  }
-  return {event_class, name};
+  const EventRule& rule = rule_of(call);
+  const std::string_view event = rule.choose != nullptr ? rule.choose(call, key) : rule.event;
+  return {class_of(call.command), event.empty() ? call.command.name : event};
 }
 
 KeyEvents deletion_events(const Call& call, std::string_view key, bool first) {
   const Group group = call.command.group;
-  if (call.command.name.starts_with("rename")) return {{'g', "rename_from"}};
+  if (call.command.has(kMovesData) && group == Group::kGeneric) return {{'g', "rename_from"}};
   // A command that takes a value's last member may record only that the key went.
   const bool took_members =
       first && !call.command.has(kGrows) && group >= Group::kHash && group <= Group::kSortedSet;
@@ -124,25 +166,21 @@ KeyEvents list_events(const Call& call, EffectCode code) {
   constexpr std::string_view kAtEnds[] = {"lpush", "rpush", "lpop", "rpop"};
   if (code == kPutObject) return {};
   const std::size_t index = code - List::kPush;
-  return {
-      {'l', index < std::size(kAtEnds) && call.command.name != "ltrim" ? kAtEnds[index] : call.command.name}};
+  return {{'l', index < std::size(kAtEnds) && !rule_of(call).names_all_effects ? kAtEnds[index]
+                                                                               : call.command.name}};
 }
 
 KeyEvents hash_events(const Call& call, std::string_view key, EffectCode code) {
-  const bool persists =
-      call.command.name == "hpersist" || (call.command.name == "hgetex" && call.is(2, "persist"));
-  if (code == kSetFieldDeadline) return {{'h', persists ? "hpersist" : "hexpire"}};
+  if (code == kSetFieldDeadline) return {{'h', rule_of(call).persists(call) ? "hpersist" : "hexpire"}};
   if (code == kEraseField) return {{'h', "hdel"}};
-  if (gives_deadline(call)) return {{'h', "hset"}, {'h', "hexpire"}};
+  if (rule_of(call).gives_deadline(call)) return {{'h', "hset"}, {'h', "hexpire"}};
   return {own_event(call, key)};
 }
 
 // Reading, claiming and acknowledging change a stream too, and have no events.
 KeyEvents stream_events(const Call& call, std::string_view key, EffectCode code) {
-  const std::string_view name = call.command.name;
   if (code == stream_effects::EraseThrough::kCode) return {{'t', "xtrim"}};
-  if (name == "xadd" || name == "xdel" || name == "xsetid" || name.starts_with("xgroup"))
-    return {own_event(call, key)};
+  if (rule_of(call).names_all_effects) return {own_event(call, key)};
   return {};
 }
 
@@ -152,21 +190,17 @@ int place_of(std::string_view event) {
   return event == "new" ? 0 : event == "rename_from" || event.ends_with("push") ? 1 : event == "del" ? 3 : 2;
 }
 
-bool moves_between_keys(const Command& command) {
-  return command.name.starts_with("rename") || command.name.ends_with("lmove") ||
-         command.name.ends_with("rpoplpush");
-}
-
 KeyEvents events_for(const Call& call, std::string_view key, EffectCode code, bool first) {
   const Item* const item = call.db.peek(call.db.slot(), key);
   if (code == kDeleteKey) return item == nullptr ? deletion_events(call, key, first) : KeyEvents();
   const bool expires = item != nullptr && item->deadline() != kNoDeadline;
-  if (code == kSetDeadline && call.command.name != "restore") return {{'g', expires ? "expire" : "persist"}};
+  if (code == kSetDeadline && !rule_of(call).names_all_effects)
+    return {{'g', expires ? "expire" : "persist"}};
   if (call.command.group == Group::kList) return list_events(call, code);
   if (call.command.group == Group::kHash) return hash_events(call, key, code);
   if (call.command.group == Group::kStream) return stream_events(call, key, code);
   const KeyEvent event = own_event(call, key);
-  if (expires && gives_deadline(call)) return {event, {'g', "expire"}};
+  if (expires && rule_of(call).gives_deadline(call)) return {event, {'g', "expire"}};
   return {event};
 }
 

@@ -14,8 +14,7 @@ struct KeyEvent {
 };
 using KeyEvents = absl::InlinedVector<KeyEvent, 2>;
 
-// Redis sends the events of such a command in another order than that of its effects: by place_of().
-bool moves_between_keys(const Command& command);
+// Redis sends the events of a command that has kMovesData in this order, and not in that of its effects.
 int place_of(std::string_view event);
 
 // The events for one effect of a command that has just run. `first` says that the key has had none yet.

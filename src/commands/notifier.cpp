@@ -97,7 +97,7 @@ void Notifier::report_changes(const Call& call) {
       events.push_back({event, key});
     }
   }
-  if (moves_between_keys(call.command))
+  if (call.command.has(kMovesData))
     std::ranges::stable_sort(events, {}, [](const auto& pair) { return place_of(pair.first.name); });
   for (const auto& [event, key] : events) publish(event.event_class, event.name, key);
   changes_.clear();

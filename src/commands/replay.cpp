@@ -20,13 +20,13 @@ enum class Pairs {
 };
 
 Pairs pairs_of(const Command& command, Args args) {
-  if (command.name == "hgetall") return Pairs::kFields;
-  if (command.name.starts_with("xread")) return Pairs::kStreams;
-  if (command.name == "hrandfield" && args.size() == 4) return Pairs::kValues;
-  if (command.name.starts_with("zpop")) return args.size() == 3 ? Pairs::kScores : Pairs::kNone;
-  if (command.group != Group::kSortedSet || command.has(kWrite) || command.name == "zmscore" ||
-      command.name == "zscan")
-    return Pairs::kNone;
+  if (command.has(kReturnsPairs)) {
+    if (command.group == Group::kStream) return Pairs::kStreams;
+    if (command.group == Group::kSortedSet) return args.size() == 3 ? Pairs::kScores : Pairs::kNone;
+    const bool lists_all_fields = command.arity == 2;
+    return lists_all_fields ? Pairs::kFields : args.size() == 4 ? Pairs::kValues : Pairs::kNone;
+  }
+  if (command.group != Group::kSortedSet || command.has(kWrite | kNoWithScores)) return Pairs::kNone;
   const std::size_t keys = command.keys.count_at == 0 ? 0 : parse_integer(args[1]).value_or(0);
   const auto asks = [](std::string_view word) { return is_word(word, "withscores"); };
   return std::ranges::any_of(args.subspan(std::min(2 + keys, args.size())), asks) ? Pairs::kScores

@@ -11,6 +11,7 @@
 #include "drill/machine.h"
 #include "os/clock.h"
 #include "os/entropy.h"
+#include "os/log_words.h"
 #include "storage/posix_file_system.h"
 #include "tools/local/process.h"
 
@@ -141,7 +142,7 @@ void Fleet::interrupt_needed(const Nodes& nodes) {
     bool needed = false;
     std::ifstream log(node(index).log());
     for (std::string line; std::getline(log, line);)
-      needed = line.find("is listening on") == line.npos &&
+      needed = line.find(os::kIsListening) == line.npos &&
                (needed || line.find("cannot do without it") != line.npos);
     if (needed) tell_to_end({index}, SIGINT);
   }

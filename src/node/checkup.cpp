@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "os/cluster_time.h"
+#include "resp/refusals.h"
 #include "storage/posix_file_system.h"
 
 namespace quorate::node {
@@ -98,7 +99,7 @@ void Checkup::publish(const Figures& node) {
 
 void Checkup::check_limits(const Figures& node, Instant now) {
   const auto& errors = node.executor.errors();
-  const auto refused = errors.find("OOM");
+  const auto refused = errors.find(std::string(word_of(resp::Reason::kOutOfMemory)));
   const bool refusing = out_of_memory_.grew(refused == errors.end() ? 0 : refused->second, now);
   // The same error is given for full disks.
   if (node.copy.out_of_disk) out_of_memory_.forget();

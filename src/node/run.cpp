@@ -7,6 +7,7 @@
 #include "node/server.h"
 #include "os/clock.h"
 #include "os/log.h"
+#include "os/log_words.h"
 #include "os/text_file.h"
 
 namespace quorate::node {
@@ -55,7 +56,8 @@ void run_node(const Settings& settings, const std::string& version) {
   os::start_log_thread();
   keyspace::seed_tables(table_secret(settings));
   Server server(settings, version, claim(settings));
-  os::log_info("Quorate {}: node {} is listening on {}", version, server.id().hex(), settings.bound().text());
+  os::log_info("Quorate {}: node {} {} {}", version, server.id().hex(), os::kIsListening,
+               settings.bound().text());
   server.run();
   os::log_info("Stopped");
   os::flush_log();

@@ -216,7 +216,7 @@ void find_streams(Args args, std::vector<int>& indexes) {
 constexpr Command kStreamReadCommands[] = {
     {"xread",
      -4,
-     kRead | kBlocking,
+     kRead | kBlocking | kReturnsPairs,
      Group::kStream,
      {.find = find_streams},
      xread,
@@ -224,7 +224,7 @@ constexpr Command kStreamReadCommands[] = {
      "Returns the entries after given ids, and can wait for some."},
     {"xreadgroup",
      -7,
-     kWrite | kBlocking | kUndoable,
+     kWrite | kBlocking | kUndoable | kReturnsPairs,
      Group::kStream,
      {.find = find_streams},
      xread,
