@@ -48,6 +48,17 @@ A stray write fails the migration for good. Copying the key again would make the
 
 When the counts cannot be compared, only that comparison is left. It finds a stray write unless a change at the source has since overwritten it.
 
+## Cost
+
+`bench/migrate --row 100 --row 1000 --megabytes 100` ran three times for each version in turn, on three cores of a busy machine. The figures are MB/s, and show no difference beyond the noise.
+
+| Values | 0.2.1 | With the hold and the count |
+| --- | --- | --- |
+| 100 bytes, in | 44.1, 45.9, 49.8 | 40.7, 48.3, 52.4 |
+| 100 bytes, out | 65.4, 69.0, 76.4 | 64.9, 68.6, 70.0 |
+| 1,000 bytes, in | 130, 132, 141 | 133, 142, 161 |
+| 1,000 bytes, out | 236, 260, 260 | 239, 252, 327 |
+
 ## Tests
 
 `tests/migration/test_own_target.py`. Four of its tests were run against 0.2.1, and failed: a stray write at Quorate, one at Redis, one that a reset hides, and a tool that dies. The test of `REPLACE`'s order failed on the first version.

@@ -9,7 +9,8 @@
 namespace quorate::migrate {
 namespace {
 
-constexpr Duration kLongestLastRound = 10s;  // The source refuses writes meanwhile.
+constexpr Duration kLongestLastRound = 10s;     // The source refuses writes meanwhile.
+constexpr Duration kTimePerPendingList = 50us;  // On top of that.
 constexpr Duration kQuiet = 50ms;
 
 void append(Obstacles& all, const Obstacles& more) { all.insert(all.end(), more.begin(), more.end()); }
@@ -110,6 +111,10 @@ SlotSet CutOver::slots_where(absl::FunctionRef<bool(const ShardProgress&)> test)
 }
 
 Obstacles CutOver::await_shards() {
+  Duration longest = kLongestLastRound;
+  for (const ShardProgress& shard : shards_)
+    longest =
+        std::max<Duration>(longest, kLongestLastRound + shard.pending_lists.load() * kTimePerPendingList);
   for (const Instant start = os::now();; std::this_thread::sleep_for(1ms)) {
     const SlotSet late =
         slots_where([&](const ShardProgress& shard) { return shard.current_as_of.load() < start; });
@@ -119,7 +124,7 @@ Obstacles CutOver::await_shards() {
       return {fmt::format("the copy of slots {:.80} is not complete", incomplete.text())};
     if (job_.stopping) return {"the migration has failed"};
     if (late.empty()) return {};
-    if (os::now() > start + kLongestLastRound)
+    if (os::now() > start + longest)
       return {fmt::format("the last changes to slots {:.80} did not arrive", late.text())};
   }
 }

@@ -25,6 +25,7 @@ class KeyCopier {
   void copy_changed(Source& source, Instant since, bool hurry);
   // Finds the changes to streams that no feed shows. The next copy_changed() carries them.
   void compare_pending_lists(Source& source);
+  std::size_t pending_lists() const { return pending_lists_.size(); }
   bool postpones(const std::string& key) const { return postponed_.contains(key); }
   // The target has every change up to then, apart from those that it has not been told of.
   Instant postponed_since() const { return turns_.empty() ? kNever : turns_.front().second; }

@@ -60,15 +60,39 @@ std::vector<client::Routed> questions_about(std::span<const std::string> keys, S
 }  // namespace
 
 void PendingLists::copied(const Dump& dump, bool replayed) {
-  if (rdb::holds_stream(dump.payload) && (replayed || has_pending_entries(dump.payload))) {
-    streams_.insert(dump.key);
-  } else if (!streams_.empty()) {
-    streams_.erase(dump.key);
+  if (!small_.empty()) small_.erase(dump.key);
+  if (!large_.empty()) large_.erase(dump.key);
+  if (!rdb::holds_stream(dump.payload)) return;
+  if (replayed) {
+    large_.insert(dump.key);
+  } else if (has_pending_entries(dump.payload)) {
+    small_.emplace(dump.key, std::hash<std::string>()(dump.payload));
   }
 }
 
 void PendingLists::compare(Source& source, Target& target, absl::FunctionRef<void(Change)> changed) const {
-  const Keys all(streams_.begin(), streams_.end());
+  compare_small(source, changed);
+  compare_large(source, target, changed);
+}
+
+void PendingLists::compare_small(Source& source, absl::FunctionRef<void(Change)> changed) const {
+  auto unread = small_.begin();
+  const auto next = [&](std::size_t count) {
+    Keys keys;
+    for (; unread != small_.end() && keys.size() < count; ++unread) keys.push_back(unread->first);
+    return keys;
+  };
+  const auto no_offset = [](const std::string&) { return false; };
+  source.read(next, {}, no_offset, [&](const std::vector<Dump>& dumps) {
+    for (const Dump& dump : dumps) {
+      if (std::hash<std::string>()(dump.payload) != small_.at(dump.key)) changed({dump.key});
+    }
+  });
+}
+
+void PendingLists::compare_large(Source& source, Target& target,
+                                 absl::FunctionRef<void(Change)> changed) const {
+  const Keys all(large_.begin(), large_.end());
   for (std::size_t first = 0; first < all.size(); first += kStreamsAtOnce) {
     const auto keys = std::span(all).subspan(first, std::min(kStreamsAtOnce, all.size() - first));
     const std::vector<client::Routed> questions = questions_about(keys, source);

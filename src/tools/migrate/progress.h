@@ -19,6 +19,7 @@ enum class Phase { kSweeping, kCopying, kComparing, kSeekingStrays, kDone };
 struct ShardProgress {
   std::atomic<Phase> phase = Phase::kCopying;
   std::atomic<Instant> current_as_of{};  // The target has every change that the source had made by then.
+  std::atomic<std::size_t> pending_lists = 0;  // The streams that the cut-over will read again.
 };
 
 // The keys and libraries that cannot be carried or that differ, each with why.

@@ -134,6 +134,7 @@ void ShardMigration::catch_up() {
       copier_.copy_changed(*source_, progress_.current_as_of, job_.cutting_over);
       write_stops_seen_ = stops;
     }
+    if (feed_hides_rereads()) progress_.pending_lists = copier_.pending_lists();
     if (target_.may_have_lost_writes())
       start_again("a primary of the target has failed, and may have lost writes");
   }
