@@ -10,6 +10,7 @@
 #include "base/slots.h"
 #include "base/time.h"
 #include "commands/message.h"
+#include "resp/refusals.h"
 
 namespace quorate::commands {
 
@@ -38,8 +39,8 @@ class Host {
   virtual bool has_stood_in_for(Slot /*slot*/) { return false; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
-  // The same for want of disk space, for which no key is evicted.
-  virtual bool out_of_disk() { return false; }
+  // Why they must be refused whatever maxmemory is, if they must. No key is evicted for that.
+  virtual std::optional<resp::Reason> shortage() { return std::nullopt; }
   virtual bool may_evict(Slot slot) { return is_open(slot, true); }
   // Whether the gate was open, when the request began, for this slot, or with none for the whole shard, which
   // the running request did not declare.

@@ -80,8 +80,7 @@ void Executor::Parts::close_revoked(Session* own) {
 }
 
 std::string_view Executor::Parts::refuse_for_memory() {
-  const std::string_view error =
-      text_of(host.out_of_disk() ? resp::Reason::kOutOfDisk : resp::Reason::kOutOfMemory);
+  const std::string_view error = text_of(host.shortage().value_or(resp::Reason::kOutOfMemory));
   current.out_of_memory = true;
   if (current.session != nullptr && current.session->in_multi) stop(std::string(error));
   return error;

@@ -54,7 +54,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
                                              bool in_script);
   // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
   void close_revoked(Session* own);
-  bool out_of_memory() const { return (host.out_of_memory() && !evictor.lends_room()) || host.out_of_disk(); }
+  bool out_of_memory() const { return (host.out_of_memory() && !evictor.lends_room()) || host.shortage(); }
   // Returns the error for the running command. A transaction that has begun is given up with it.
   std::string_view refuse_for_memory();
 

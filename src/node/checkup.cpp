@@ -101,10 +101,15 @@ void Checkup::check_limits(const Figures& node, Instant now) {
   const auto& errors = node.executor.errors();
   const auto refused = errors.find(std::string(word_of(resp::Reason::kOutOfMemory)));
   const bool refusing = out_of_memory_.grew(refused == errors.end() ? 0 : refused->second, now);
-  // The same error is given for full disks.
-  if (node.copy.out_of_disk) out_of_memory_.forget();
-  const bool full = (refusing && !node.copy.out_of_disk) || (node.leading && node.out_of_memory);
-  health_.set("memory", full ? "has reached maxmemory, and refuses writes with OOM" : "");
+  // The same error is given for full disks and machines.
+  const bool other_cause = node.copy.shortage != replication::Shortage::kNone;
+  if (other_cause) out_of_memory_.forget();
+  const bool full = (refusing && !other_cause) || (node.leading && node.out_of_memory);
+  health_.set("memory",
+              node.copy.memory_short && node.view != nullptr
+                  ? "is on a machine that is running out of memory, so its shard refuses writes with OOM"
+              : full ? "has reached maxmemory, and refuses writes with OOM"
+                     : "");
   health_.set("memory-limit", memory_risk(node.settings));
   health_.set("clients", rejected_.grew(node.stats.connections_rejected, now)
                              ? "has reached its limit of connections, and refuses new ones"
@@ -134,7 +139,7 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("disk", failure.empty() ? "" : "cannot write its log: " + failure, Reach::kNode);
   health_.set(
       "disk-full",
-      node.copy.out_of_disk
+      node.copy.shortage == replication::Shortage::kDisk
           ? "leads a shard whose disks are full, and refuses writes with OOM; delete keys or make room"
           : "");
   health_.set("disk-low", node.copy.disk_short ? "has too little disk space for its next snapshot" : "");

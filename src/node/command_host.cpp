@@ -18,7 +18,7 @@ bool CommandHost::out_of_memory() {
   return limit != 0 && keyspace::Keyspace::used_bytes() + kSmallWrite > limit;
 }
 
-bool CommandHost::out_of_disk() { return parts_.replica.out_of_disk(); }
+std::optional<resp::Reason> CommandHost::shortage() { return serving::reason_for(parts_.replica.shortage()); }
 
 Instant CommandHost::clock() { return os::now(); }
 

@@ -26,7 +26,7 @@ class CommandHost final : public FamilyHost {
   CommandHost(Parts parts, FamilyParts families) : FamilyHost(std::move(families)), parts_(parts) {}
 
   bool out_of_memory() override;
-  bool out_of_disk() override;
+  std::optional<resp::Reason> shortage() override;
 
  private:
   Instant clock() override;

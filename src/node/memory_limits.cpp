@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <optional>
+#include <vector>
 
 namespace quorate::node {
 namespace {
@@ -36,38 +38,89 @@ unsigned nodes_in(const fs::path& group, const std::string& name) {
   return count;
 }
 
-std::uint64_t within_control_groups(std::uint64_t least, unsigned nodes) {
+// From a file whose lines each have a name and a number.
+std::optional<std::uint64_t> number_named(std::string_view wanted, const fs::path& file) {
+  std::ifstream lines(file);
+  std::string name, unit;
+  for (std::uint64_t number = 0; lines >> name >> number; std::getline(lines, unit)) {
+    if (name == wanted) return number;
+  }
+  return std::nullopt;
+}
+
+struct ControlGroup {
+  fs::path folder;
+  bool unified;
+
+  std::uint64_t limit() const {
+    return unified ? std::min(limit_in(folder / "memory.max"), limit_in(folder / "memory.high"))
+                   : limit_in(folder / "memory.limit_in_bytes");
+  }
+
+  // The kernel can drop the cache of files, so that does not count.
+  std::uint64_t used() const {
+    std::uint64_t bytes = 0;
+    std::ifstream(folder / (unified ? "memory.current" : "memory.usage_in_bytes")) >> bytes;
+    for (const std::string cache : {"active_file", "inactive_file"})
+      bytes -= std::min(bytes,
+                        number_named(unified ? cache : "total_" + cache, folder / "memory.stat").value_or(0));
+    return bytes;
+  }
+};
+
+// This process's, and all above it.
+std::vector<ControlGroup> control_groups() {
+  std::vector<ControlGroup> all;
   std::ifstream groups("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     const bool unified = line.starts_with("0::");
     if (!unified && line.find(":memory:") == std::string::npos) continue;
     const fs::path root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
     for (fs::path group = line.substr(line.find(":/") + 2);; group = group.parent_path()) {
-      const fs::path folder = root / group;
-      const std::uint64_t limit =
-          unified ? std::min(limit_in(folder / "memory.max"), limit_in(folder / "memory.high"))
-                  : limit_in(folder / "memory.limit_in_bytes");
-      if (limit / nodes < least) {
-        const unsigned sharing = nodes == 1 ? 1 : std::clamp(nodes_in(folder, name_of("self")), 1U, nodes);
-        least = std::min(least, limit / sharing);
-      }
+      all.push_back({root / group, unified});
       if (!group.has_relative_path()) break;
     }
   }
+  return all;
+}
+
+std::uint64_t within_control_groups(std::uint64_t least, unsigned nodes) {
+  for (const ControlGroup& group : control_groups()) {
+    const std::uint64_t limit = group.limit();
+    if (limit / nodes >= least) continue;
+    const unsigned sharing = nodes == 1 ? 1 : std::clamp(nodes_in(group.folder, name_of("self")), 1U, nodes);
+    least = std::min(least, limit / sharing);
+  }
   return least;
+}
+
+std::uint64_t machines_memory() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE); }
+
+std::uint64_t beyond_reserve(std::uint64_t free, std::uint64_t all) {
+  return free - std::min({free, all / 16, std::uint64_t{1} << 30});
 }
 
 }  // namespace
 
 std::uint64_t memory_allowed(unsigned nodes) {
-  const std::uint64_t machine = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  std::uint64_t least = within_control_groups(machine / nodes, nodes);
+  std::uint64_t least = within_control_groups(machines_memory() / nodes, nodes);
   // These bound addresses, of which stacks and the allocator hold many that have no memory behind them.
   for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
     rlimit limit{};
     if (::getrlimit(resource, &limit) == 0) least = std::min(least, limit.rlim_cur / 2);
   }
   return least;
+}
+
+std::uint64_t memory_room() {
+  const std::uint64_t machine = machines_memory();
+  const std::optional<std::uint64_t> kilobytes = number_named("MemAvailable:", "/proc/meminfo");
+  std::uint64_t room = beyond_reserve(kilobytes ? *kilobytes << 10 : machine, machine);
+  for (const ControlGroup& group : control_groups()) {
+    if (const std::uint64_t limit = group.limit(); limit < machine)
+      room = std::min(room, beyond_reserve(limit - std::min(limit, group.used()), limit));
+  }
+  return room;
 }
 
 }  // namespace quorate::node

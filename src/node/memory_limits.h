@@ -9,4 +9,8 @@ namespace quorate::node {
 // on the machine, each limit is first divided among those that it covers.
 std::uint64_t memory_allowed(unsigned nodes = 1);
 
+// How much more the machine and the control groups can give, short of a reserve: a sixteenth of each, or 1
+// GiB if that is less.
+std::uint64_t memory_room();
+
 }  // namespace quorate::node

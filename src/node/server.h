@@ -14,6 +14,7 @@
 #include "node/http/site.h"
 #include "node/links/lapsed_links.h"
 #include "node/live/reloader.h"
+#include "node/memory_gauge.h"
 #include "node/memory_share.h"
 #include "node/overruled.h"
 #include "node/reads/replica_reads.h"
@@ -124,6 +125,8 @@ class Server {
   Instant next_housekeeping_{};
   std::pair<Instant, std::uint64_t> last_rate_sample_;
   MemoryShare memory_share_{settings_};
+  MemoryGauge memory_gauge_;
+  bool automatic_maxmemory_ = false;
   os::Fd heap_keeper_;
 };
 

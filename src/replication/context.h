@@ -43,7 +43,8 @@ struct Context {
   std::size_t full_size = 0;  // The most copies that the shard has had in sync.
   Duration pace{};            // The least time between a primary's rounds.
   std::uint64_t users = 0;    // As ShardCopy::users.
-  Round last_round;           // The last one sealed, in any tenure.
+  bool short_of_memory = false;
+  Round last_round;  // The last one sealed, in any tenure.
 };
 
 }  // namespace quorate::replication

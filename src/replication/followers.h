@@ -39,6 +39,7 @@ class Followers {
   bool have_same_users() const;  // Every copy that could take over is known to have this copy's.
   // How many of the wait set have last said that their disks have this much.
   std::size_t count_with(Room room) const;
+  bool any_short_of_memory() const;
   // As ShardCopy::rest.
   Rest rest() const;
   // Called just after a round is sealed.

@@ -88,8 +88,9 @@ struct Ack {
   bool whole = false;              // Its data is complete and on disk, so it may be admitted.
   std::uint64_t users = 0;         // As ShardCopy::users.
   Room room = Room::kEnough;
+  bool short_of_memory = false;
 
-  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users, room)
+  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users, room, short_of_memory)
 };
 
 // ---- Moving slots: the source's primary connects and makes an Offer ----

@@ -182,7 +182,9 @@ Instant Primary::hold_writes(Instant now) {
   // The disks must take all that is under way when one of them says that it is short.
   if (const std::optional<Disk::Space> space = context_.copy.disk().space())
     most_unconfirmed_ = std::min<std::uint64_t>(context_.options.unconfirmed_bytes, space->margin / 2);
-  out_of_disk_ = copies_with(Room::kNone) >= context_.view->in_sync.size();
+  shortage_ = copies_with(Room::kNone) >= context_.view->in_sync.size()      ? Shortage::kDisk
+              : context_.short_of_memory || followers_.any_short_of_memory() ? Shortage::kMemory
+                                                                             : Shortage::kNone;
   Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
   if (outbound_) until = std::max(until, outbound_->holds_writes_until(now));
   for (const std::weak_ptr<Export>& weak : exports_) {
@@ -227,7 +229,7 @@ Instant Primary::move_slots(Instant now) {
         context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
-  if (inbound_ && !inbound_->turn(may_write && !out_of_disk_, now)) close_inbound();
+  if (inbound_ && !inbound_->turn(may_write && shortage_ == Shortage::kNone, now)) close_inbound();
   // The target would serve a partly restored slot.
   const Withheld* withheld = context_.copy.stream().dataset.withheld();
   if (view.outgoing && view.outgoing->target && !outbound_ &&

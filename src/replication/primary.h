@@ -29,8 +29,7 @@ class Primary {
     return rounds_.executed(entries, keys);
   }
   void awaited(const Barrier& barrier) { rounds_.awaited(barrier); }
-  // As ShardCopy::out_of_disk.
-  bool out_of_disk() const { return out_of_disk_; }
+  Shortage shortage() const { return shortage_; }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const;
   SlotSet slots_with_own_users() const;
@@ -71,7 +70,7 @@ class Primary {
   Followers followers_;
   WriteHold write_hold_;
   std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
-  bool out_of_disk_ = false;
+  Shortage shortage_ = Shortage::kNone;
   bool was_below_min_copies_;
   bool holds_lone_write_ = false;      // A reply that is held shows one.
   std::vector<NodeId> last_replicas_;  // Of the last View that had any.

@@ -45,8 +45,8 @@ class ShardCopy {
 
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
-  // Whether commands that add data must be refused, since no copy has room for another snapshot.
-  bool out_of_disk() const;
+  Shortage shortage() const;  // None unless it leads.
+  void set_short_of_memory(bool is_short);
   // Whether any of these keys has a write that no reply may show yet (N10).
   bool has_lone_writes(const Footprint& among = {}) const;
   // Takes the entries of the commands that just ran, which are none for plain reads. It must come before any

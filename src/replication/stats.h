@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/control.h"
+#include "replication/room.h"
 
 namespace quorate::replication {
 
@@ -33,8 +34,9 @@ struct Stats {
   std::uint64_t backlog_bytes = 0;  // Stream held in memory.
   std::uint64_t log_bytes = 0;
   bool writing_snapshot = false;
-  bool disk_short = false;   // Of room for its next snapshot.
-  bool out_of_disk = false;  // As ShardCopy::out_of_disk.
+  bool disk_short = false;    // Of room for its next snapshot.
+  bool memory_short = false;  // Its own machine.
+  Shortage shortage = Shortage::kNone;
   std::optional<std::uint64_t>
       disk_bytes;  // The most that its log and snapshot could take, if that is known.
   std::optional<std::uint64_t> disk_free_bytes;

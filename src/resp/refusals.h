@@ -83,6 +83,7 @@ enum class Reason : std::uint8_t {
   kReady,  // A gateway's blocked command would find something now (N11).
   kHubBackedUp,
   kUnconfirmedMessage,
+  kMachineFull,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -230,6 +231,8 @@ inline constexpr RefusalRow kRefusals[] = {
      "TRYAGAIN Too many messages wait for this channel's hub, so nothing was changed or published"},
     {kUnconfirmedMessage, kRequest, Ran::kMaybe, Remedy::kNone,
      "INDOUBT The channel's hub has not confirmed the message; it may or may not have been published"},
+    {kMachineFull, kShard, Ran::kNo, Remedy::kRoom,
+     "OOM command not allowed when a machine of the shard is running out of memory."},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

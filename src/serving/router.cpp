@@ -116,7 +116,7 @@ resp::Refusal Router::error(const Refusal& refusal) const {
     case Reason::kBarred:
       return {Reason::kBarred, {shown_->barred}};
     case Reason::kOutOfMemory:
-      return out_of_disk_ ? Reason::kOutOfDisk : Reason::kOutOfMemory;
+      return reason_for(shortage_).value_or(Reason::kOutOfMemory);
     case Reason::kShardDown:
     case Reason::kElecting:
       // A request behind a refused one gets the same reason, though the shard's state may have changed.

@@ -10,6 +10,7 @@
 #include "cluster/routing.h"
 #include "replication/gate.h"
 #include "serving/refusal.h"
+#include "serving/shortage.h"
 
 namespace quorate::serving {
 
@@ -36,8 +37,8 @@ class Router {
   // Most likely one of them leads by now, so clients are sent there. With none, it is in touch again.
   void set_cut_off(std::span<const NodeId> followers);
   bool cut_off() const { return !out_of_reach_.empty(); }
+  void set_shortage(replication::Shortage shortage) { shortage_ = shortage; }
   // From now on, no request is worth holding.
-  void set_out_of_disk(bool out) { out_of_disk_ = out; }
   void stop_holding() { holding_ = false; }
 
   // Until when it is worth holding a request that met this gate, which is not open. A fault that has lasted
@@ -67,7 +68,7 @@ class Router {
   std::map<ShardId, Instant> electing_since_;
   Instant writes_barred_since_ = kNever;
   bool holding_ = true;
-  bool out_of_disk_ = false;
+  replication::Shortage shortage_ = replication::Shortage::kNone;
 };
 
 }  // namespace quorate::serving

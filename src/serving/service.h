@@ -41,7 +41,7 @@ class Service {
   // Call it after each of the ShardCopy's turns. A primary that is cut off answers all that it holds.
   void turn(Instant now) {
     replica_.set_pace(pacer.pace(router.options().gather_time, now));
-    router.set_out_of_disk(replica_.out_of_disk());
+    router.set_shortage(replica_.shortage());
     router.set_cut_off(replica_.out_of_reach(now));
     if (router.cut_off() && !replies.empty()) abandon();
   }

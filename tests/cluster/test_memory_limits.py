@@ -92,3 +92,47 @@ def test_set_lowers_no_limit_below_its_use_unless_forced(make_cluster):
     cluster.run("set", address, "maxmemory", "4500kb")  # Higher is never worse.
     cluster.run("set", address, "maxmemory", "--reset")
     assert cluster.call("SET", cluster.key(1, "more"), 1) == "OK"
+
+
+def overwrite(path, text):
+    """In place and at one stroke, since the file is mounted and is being read."""
+    with path.open("r+") as file:
+        file.write(text.ljust(100) + "\n")
+
+
+@pytest.mark.parametrize("role", ["primary", "replica"])
+@pytest.mark.parametrize("bound", ["machine", "control group"])
+def test_a_shard_stops_growing_before_memory_runs_out(make_cluster, with_mount, folder, role, bound):
+    """Other programs take the memory, which no count of nodes can see."""
+    cluster = make_cluster(shards=1, start=False, evictable_keys="cache:*")
+    gauges = {}
+    for node in cluster.nodes:
+        own = folder / f"kernel-{node.port}"
+        (own / "memory").mkdir(parents=True)
+        for name in "memory.max", "memory/memory.limit_in_bytes":
+            (own / name).write_text(str(4 << 30))
+        for name in "memory.stat", "memory/memory.stat":
+            (own / name).write_text(f"inactive_file {1 << 30}\ntotal_inactive_file {1 << 30}\n")
+        gauges[node] = own / "memory.current"
+        gauges[node].touch()
+        os.link(gauges[node], own / "memory/memory.usage_in_bytes")
+        mount = f"{gauges[node]} /proc/meminfo" if bound == "machine" else f"{own} /sys/fs/cgroup"
+        node.wrapper = with_mount(f"--bind {mount}")
+
+    def leave(node, megabytes):
+        used = (5 << 30) - (megabytes << 20)
+        overwrite(gauges[node], f"MemAvailable: {megabytes << 10} kB" if bound == "machine" else str(used))
+
+    for node in cluster.nodes:
+        leave(node, 2000)
+    cluster.start()
+    cluster.create(1, 2)
+    assert cluster.call("SET", "cache:1", 1, "EX", 1000) == cluster.call("SET", "old", 1) == "OK"
+
+    tight = cluster.primary() if role == "primary" else cluster.replicas()[0]
+    leave(tight, 100)
+    wait_until(lambda: "running out of memory" in str(cluster.primary().call("SET", "new", 1)), "a refusal")
+    assert cluster.primary().call("DEL", "old") == 1 and cluster.primary().call("GET", "cache:1") == "1"
+    wait_until(lambda: "running out of memory" in cluster.run("status", cluster.address, check=False).stdout)
+    leave(tight, 2000)
+    wait_until(lambda: cluster.primary().call("SET", "new", 2) == "OK", "writes to resume")

@@ -205,7 +205,7 @@ def test_a_node_of_level_1_is_refused_by_name(make_cluster):
 
 if EARLIER:
 
-    def test_a_cluster_that_is_still_at_level_1_is_not_joined_until_its_old_node_is_forgotten(
+    def test_a_cluster_that_is_still_at_level_1_is_not_joined_until_its_last_node_is_upgraded(
         make_cluster, folder
     ):
         """Five nodes of 0.2.0 have been upgraded to the last release, and the sixth is dead."""
@@ -216,7 +216,7 @@ if EARLIER:
         for node, old in zip(cluster.nodes, recorded, strict=True):
             node.rack, node.program = old["rack"], OLD
             shutil.copytree(folder / "saved" / old["id"], node.dir)
-        cluster.nodes.pop()
+        late = cluster.nodes.pop()
         dead, upgraded = recorded[-1]["id"], cluster.nodes[-1]
         cluster.start()
         wait_until(lambda: len(cluster.status()["nodes"]) == 6 and levels(cluster) == {1})
@@ -231,7 +231,8 @@ if EARLIER:
         upgraded.kill()
         upgraded.program = OLD
         upgraded.start()
-        wait_until(lambda: cluster.nodes[0].admin("FORGET", node=dead), "the old node to be forgotten")
+        cluster.nodes.append(late)
+        late.start()
         wait_until(lambda: levels(cluster) == {2}, "the level to rise")
         upgraded.kill()
         upgraded.program = NEW

@@ -59,7 +59,7 @@ void evict_scripts(Call& call) {
 // In a transaction it would be a first write, after which the others are not refused for memory.
 bool has_room_for(const Call& call, std::size_t bytes) {
   if (!call.executor.parts().out_of_memory()) return true;
-  if (call.executor.host().out_of_disk() || call.session.in_multi) return false;
+  if (call.executor.host().shortage() == resp::Reason::kOutOfDisk || call.session.in_multi) return false;
   std::uint64_t cursor = 0;
   do {
     cursor = call.db.scan_slot(kLibrarySlot, cursor,

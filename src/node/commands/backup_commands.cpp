@@ -297,7 +297,7 @@ void import_entries(Call& call) {
     return call.reply.ok();
   }
   if (call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
-  if (call.executor.host().out_of_disk()) return call.fail(text_of(resp::Reason::kOutOfDisk));
+  if (const auto shortage = call.executor.host().shortage()) return call.fail(text_of(*shortage));
   if (!well_formed(entries)) return call.fail(kMalformed);
 
   execute(call, entries);

@@ -96,7 +96,7 @@ STORY(HeavyWrites, ACrowdDoesNotFillSmallDisks) {
   story.heal();
   const auto is_full = [&](NodeNumber node) {
     return story.machine(node).folder.volume.bytes() > kCapacity ||
-           story.process(node)->data().replica().stats().out_of_disk;
+           story.process(node)->data().replica().stats().shortage == replication::Shortage::kDisk;
   };
   const auto written = [&] {
     return story.process(story.primary(0))->data().replica().stats().committed.value;

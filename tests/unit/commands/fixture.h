@@ -54,7 +54,9 @@ class CommandTest : public ::testing::Test, public Host {
 
   Instant clock() override { return Instant(1ms * elapsed_ms_) + (clock_drift_ += clock_step); }
   bool out_of_memory() override { return memory_full || db.used_bytes() > memory_limit; }
-  bool out_of_disk() override { return disk_full; }
+  std::optional<resp::Reason> shortage() override {
+    return disk_full ? std::optional(resp::Reason::kOutOfDisk) : std::nullopt;
+  }
   bool is_open(std::optional<Slot> slot, bool /*write*/) override {
     return slot ? db.served().contains(*slot) && !stopped.contains(*slot) : stopped.empty();
   }
