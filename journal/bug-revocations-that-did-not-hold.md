@@ -45,7 +45,7 @@ The first message after a pause now waits for a comparison, and a node that has 
 
 ## What is left
 
-- A cut-off node still lets an old password in to run `status`, `recover` and the like. It cannot tell that operator from a real one.
+- A cut-off node still lets an old password in to run `status`, `recover` and the like. That was [closed later](bug-old-login-at-a-cut-off-node.md).
 - A link that a thief of the old secret opened in a live node's name was [closed later](bug-false-link-outlasts-the-secret.md).
 - A change cannot be confirmed while a shard is out of reach, because that shard may be serving by itself.
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import hmac
 import json
 import os
 import re
@@ -23,6 +24,10 @@ if TYPE_CHECKING:
 
 def node_command(settings: Mapping[str, object], seeds: Iterable[str], program: str = QUORATE) -> list[str]:
     return [program, "node", *flags(settings), *(word for seed in seeds for word in ("--join", seed))]
+
+
+def operator_proof(key: str, challenge: str) -> str:
+    return hmac.new(f"quorate operator:{key}".encode(), challenge.encode(), "sha256").hexdigest()[:32]
 
 
 class Node(Server):
@@ -86,8 +91,16 @@ class Node(Server):
         return self.cluster.password, self.cluster.tls
 
     def admin(self, verb: str, timeout: float = 30, **arguments: object) -> Any:
-        """The parsed answer to QUORATE VERB, or an Error."""
-        answer = self.call("QUORATE", verb, *([json.dumps(arguments)] if arguments else []), timeout=timeout)
+        """The parsed answer to QUORATE VERB, or an Error. It proves access to the folder, as the tools do."""
+        command = ["QUORATE", verb, *([json.dumps(arguments)] if arguments else [])]
+        with self.connect(timeout) as connection:
+            answer = connection.call(*command)
+            if isinstance(answer, Error) and "--cluster-secret-file" in answer:
+                challenge, _ = connection.call("QUORATE", "PROVE")
+                connection.call(
+                    "QUORATE", "PROVE", operator_proof((self.dir / "operator-key").read_text(), challenge)
+                )
+                answer = connection.call(*command)
         return answer if isinstance(answer, Error) else json.loads(answer)
 
 

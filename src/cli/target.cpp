@@ -19,6 +19,8 @@ void declare_access(Arguments& arguments, client::AccessSettings& settings, cons
 void Target::declare(Arguments& arguments) {
   arguments.required("address", address, "HOST:PORT of any node");
   declare_access(arguments, access);
+  arguments.optional("--cluster-secret-file", access.cluster_secret_file,
+                     "Needed only at a node that is cut off; or set QUORATE_CLUSTER_SECRET");
 }
 
 client::Access Target::load_access() const {

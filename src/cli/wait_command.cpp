@@ -44,6 +44,9 @@ int wait(const WaitArguments& options) {
       reason = obstacle(options.target);
     } catch (const client::ConnectionError& error) {
       reason = error.what();
+    } catch (const client::RefusedError& error) {
+      if (error.reason != resp::Reason::kOperatorUnproven) throw;
+      reason = "the node is out of touch with the cluster";
     }
     if (reason.empty()) break;
     if (os::now() > deadline) throw std::runtime_error("gave up waiting: " + reason);

@@ -41,6 +41,8 @@ Access Access::load(const AccessSettings& settings) {
   access.password_file = or_environment(settings.password_file, "PASSWORD_FILE");
   access.password = access.password_file.empty() ? or_environment("", "PASSWORD")
                                                  : os::read_secret_file(access.password_file);
+  access.cluster_secret = {or_environment(settings.cluster_secret_file, "CLUSTER_SECRET_FILE"),
+                           or_environment("", "CLUSTER_SECRET")};
 
   const std::string authority = or_environment(settings.tls_ca_file, "TLS_CA_FILE");
   if (authority.empty()) return access;

@@ -12,7 +12,8 @@
 namespace quorate::client {
 
 // Each empty field is taken from the environment: QUORATE_USER, QUORATE_PASSWORD_FILE (else the password
-// itself from QUORATE_PASSWORD), QUORATE_TLS_CA_FILE, QUORATE_TLS_CERT_FILE and QUORATE_TLS_KEY_FILE.
+// itself from QUORATE_PASSWORD), QUORATE_CLUSTER_SECRET_FILE (else QUORATE_CLUSTER_SECRET),
+// QUORATE_TLS_CA_FILE, QUORATE_TLS_CERT_FILE and QUORATE_TLS_KEY_FILE.
 struct AccessSettings {
   std::string user;
   std::string password_file;
@@ -20,6 +21,13 @@ struct AccessSettings {
   std::string tls_cert_file;
   std::string tls_key_file;
   std::string variable_prefix = "QUORATE_";
+  std::string cluster_secret_file;
+};
+
+// Only a node that is cut off asks for it. So its file is read only then, and need not be readable otherwise.
+struct ClusterSecret {
+  std::string file;
+  std::string text;  // If there is no file.
 };
 
 // Cheap to copy, and safe to share between threads.
@@ -43,6 +51,7 @@ struct Access {
   std::optional<Address> plain_gateway;
   std::string variable_prefix = "QUORATE_";  // For hints.
   std::vector<std::string> greeting;         // A command that each Client sends after its login, if any.
+  ClusterSecret cluster_secret;
 };
 
 }  // namespace quorate::client

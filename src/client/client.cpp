@@ -3,8 +3,12 @@
 #include <fmt/core.h>
 #include <poll.h>
 
+#include <filesystem>
+
+#include "net/operator_proof.h"
 #include "os/clock.h"
 #include "os/socket.h"
+#include "os/text_file.h"
 #include "resp/errors.h"
 
 namespace quorate::client {
@@ -29,6 +33,7 @@ unsigned append_login(std::string& out, const Access& access) {
 Client::Client(const Address& address, const Access& access, Duration timeout)
     : address_(address),
       variable_prefix_(access.variable_prefix),
+      cluster_secret_(access.cluster_secret),
       timeout_(timeout),
       socket_(connect(address, timeout)),
       tls_(access.secure(address)) {
@@ -54,8 +59,45 @@ resp::Reply Client::call(const Command& command) {
 
 resp::Reply Client::demand(const Command& command) {
   resp::Reply reply = call(command);
+  if (reply.is_error() && resp::reason_of(reply.text) == resp::Reason::kOperatorUnproven) {
+    prove_operator();
+    reply = call(command);
+  }
   if (reply.is_error()) refuse(reply.text);
   return reply;
+}
+
+void Client::prove_operator() {
+  std::string failures;
+  // `key_for` is given the node's folder. A gateway gives no challenge.
+  const auto proven_by = [&](std::string_view what, const auto& key_for) {
+    const resp::Reply challenge = call({"QUORATE", "PROVE"});
+    if (challenge.elements.size() != 2) {
+      failures = " A gateway cannot pass that on, so give a node's address.";
+      return false;
+    }
+    std::string key;
+    try {
+      key = key_for(std::filesystem::path(challenge.elements[1].text));
+    } catch (const std::runtime_error& error) {
+      failures += fmt::format(" {} could not be read ({}).", what, error.what());
+    }
+    if (key.empty()) return false;
+    if (!call({"QUORATE", "PROVE", net::operator_proof(key, challenge.elements[0].text)}).is_error())
+      return true;
+    failures += fmt::format(" {} is not that node's.", what);
+    return false;
+  };
+  const auto secret = [this](const std::filesystem::path&) {
+    return cluster_secret_.file.empty() ? cluster_secret_.text : os::read_secret_file(cluster_secret_.file);
+  };
+  const auto folders_key = [](const std::filesystem::path& folder) {
+    return os::read_secret_file(folder / net::kOperatorKeyFile);
+  };
+  if (proven_by("The cluster secret", secret) || proven_by("The folder's key", folders_key)) return;
+  constexpr resp::Reason kReason = resp::Reason::kOperatorUnproven;
+  throw RefusedError(kReason, fmt::format("{}: {}.{}", address_.text(), resp::text_of(kReason), failures),
+                     false);
 }
 
 void Client::flush() {

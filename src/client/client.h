@@ -50,7 +50,8 @@ class Client {
 
   // An error from the node is returned like any other reply.
   resp::Reply call(const Command& command);
-  // The same, but an error from the node is thrown as a RefusedError.
+  // The same, but an error from the node is thrown as a RefusedError. A node that is cut off is given the
+  // proof that it asks for, by the cluster secret or by the key in its folder.
   resp::Reply demand(const Command& command);
 
   // For pipelines: queue() only buffers, flush() sends, and receive() flushes and then waits for one reply.
@@ -69,6 +70,7 @@ class Client {
 
  private:
   void log_in(const Access& access);
+  void prove_operator();
   void write(std::string_view bytes, Instant deadline);
   void read_some(Instant deadline);
   void await(short events, Instant deadline) const;
@@ -77,6 +79,7 @@ class Client {
 
   Address address_;
   std::string variable_prefix_;
+  ClusterSecret cluster_secret_;
   Duration timeout_;
   os::Fd socket_;
   std::unique_ptr<net::TlsSession> tls_;

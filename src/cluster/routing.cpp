@@ -62,9 +62,14 @@ class Builder {
       const bool gone = entries_[index] && entries_[index]->has_lost(member);
       shard.loading |= entries_[index] && entries_[index]->alive() &&
                        entries_[index]->activity == NodeEntry::Activity::kLoading;
-      routing_.nodes[index].shard = place;
+      routing_.nodes[index].shard = routing_.nodes[index].may_lead = place;
       routing_.nodes[index].in_sync = index == shard.primary || !gone;
       if (index != shard.primary && !gone && entries_[index]) shard.replicas.push_back(index);
+    }
+    for (const Member& member : record.eligible) {
+      const auto known = indices_.find(member.node);
+      if (known != indices_.end() && !routing_.nodes[known->second].may_lead)
+        routing_.nodes[known->second].may_lead = place;
     }
     const NodeEntry* primary = entries_[shard.primary];
     if (primary && primary->has_lost(record.primary())) {

@@ -31,6 +31,9 @@ struct Routing {
     std::optional<std::uint16_t> shard;  // Into `shards`: the one that it holds or is joining.
     std::uint16_t stand_in_port = 0;     // If it has told of one.
     std::string_view slow;               // If it is out of sync for being slow, the name of its symptom.
+    // Into `shards`: the one whose record names it as in sync or eligible, even if it has failed or
+    // restarted.
+    std::optional<std::uint16_t> may_lead;
   };
 
   struct Shard {

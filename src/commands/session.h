@@ -64,6 +64,7 @@ struct Session {
   bool in_multi = false;
   bool gateway = false;             // It is a link of a gateway, which routes a transaction as a whole.
   bool hears_turns = false;         // It has sent GATEWAY RUN, so its messages' ids are whole.
+  bool proven_operator = false;     // By QUORATE PROVE.
   bool closing = false;             // It sent QUIT: read no more, and close once its replies have left.
   ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, from the third level on.
   std::uint64_t place = 0;          // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
@@ -71,7 +72,8 @@ struct Session {
   Epoch resumes_from;               // For its next SSUBSCRIBE, by GATEWAY RESUME.
   std::size_t largest_reply = SIZE_MAX;  // By GATEWAY LIMIT.
   std::shared_ptr<const User> user;
-  std::uint64_t password = 0;  // User::tag_of the one with which it logged in.
+  std::uint64_t password = 0;   // User::tag_of the one with which it logged in.
+  std::uint64_t challenge = 0;  // Of QUORATE PROVE, until it is answered.
 
   // Each is null unless in use, so that an idle connection stays small.
   std::unique_ptr<Transaction> transaction;

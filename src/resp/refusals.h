@@ -84,6 +84,7 @@ enum class Reason : std::uint8_t {
   kHubBackedUp,
   kUnconfirmedMessage,
   kMachineFull,
+  kOperatorUnproven,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -233,6 +234,11 @@ inline constexpr RefusalRow kRefusals[] = {
      "INDOUBT The channel's hub has not confirmed the message; it may or may not have been published"},
     {kMachineFull, kShard, Ran::kNo, Remedy::kRoom,
      "OOM command not allowed when a machine of the shard is running out of memory."},
+    {kOperatorUnproven, kConnection, Ran::kNo, Remedy::kRetry,
+     "TRYAGAIN This node is out of touch with the cluster, and cannot tell whether your login still stands. "
+     "Run quorate status or quorate recover with --cluster-secret-file FILE, or run it on this node's "
+     "machine "
+     "as root or as the node's user"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

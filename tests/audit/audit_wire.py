@@ -113,7 +113,10 @@ def ask(address, *command, timeout=10):
 
 
 def admin(address, verb, timeout=10):
-    return json.loads(ask(address, "QUORATE", verb, timeout=timeout))
+    answer = ask(address, "QUORATE", verb, timeout=timeout)
+    if "--cluster-secret-file" in str(answer):
+        raise ConnectionError(f"{address} is cut off, and answers only an operator")
+    return json.loads(answer)
 
 
 class Label(str):

@@ -134,7 +134,8 @@ inline Verdict Checks::check_membership(const Offer& offer) {
   if (verdict == LoginVerdict::kRun) return Run{};
   if (verdict == LoginVerdict::kRefuse) {
     client.note_refusal({Reason::kUnconfirmed, offer.need.slot});
-    return Refuse{Reason::kLoginUnconfirmed};
+    return Refuse{client.stake == LoginStake::kOperation ? Reason::kOperatorUnproven
+                                                         : Reason::kLoginUnconfirmed};
   }
   if (std::exchange(client.extras().login_check_position, client.position) != client.position)
     client.extras().login_check_since = offer.now;

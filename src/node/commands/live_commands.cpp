@@ -132,6 +132,18 @@ void reload(Call& call) try {
   call.fail(fmt::format("ERR {}", error.what()));
 }
 
+// Every user may send it, since it grants no right: it only stands in for the check of a login.
+void prove(Call& call) {
+  if (!call.session.authenticated) return call.fail(text_of(resp::Reason::kNoAuth));
+  if (call.size() > 3) return call.fail_arity();
+  if (call.session.gateway) return call.fail("ERR This command must be sent to a node, and not to a gateway");
+  const OperatorCheck& operators = live_parts(call).live.operators;
+  if (call.size() == 2)
+    return call.reply.bulks(std::array{OperatorCheck::challenge(call.session), operators.folder().string()});
+  if (operators.accept(call.session, call[2])) return call.reply.ok();
+  call.fail("ERR That proves neither the cluster secret nor access to this node's folder");
+}
+
 constexpr Flags kChangesSettings = kAdmin | kNoMulti | kSecret;
 constexpr Command kLiveCommands[] = {
     {"config|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kSetting>, "",
@@ -146,6 +158,9 @@ constexpr Command kLiveCommands[] = {
     {"quorate|reload", -3, kChangesSettings, Group::kCluster, kNoKeys, reload,
      "READ|USE fingerprint|RETIRE fingerprint",
      "Takes one step in reading the secret, password and ACL files again, for quorate reload."},
+    {"quorate|prove", -2, kNoAuth | kNoMulti | kNoScript | kSecret, Group::kCluster, kNoKeys, prove,
+     "[proof]",
+     "Shows a node that is cut off that the sender has the cluster secret, or can read its folder."},
 };
 
 }  // namespace

@@ -15,6 +15,7 @@ namespace quorate::node::http {
 namespace {
 
 constexpr Duration kLongestWait = 2s;
+constexpr Duration kAskAboutLoginEvery = 2ms;
 
 Response json_response(cluster::Answer answer) {
   if (!answer.ok) return {HTTP_STATUS_SERVICE_UNAVAILABLE, answer.text + '\n'};
@@ -35,16 +36,31 @@ std::size_t Site::serve(Connection& client, std::string_view input) {
 
   const auto response = std::make_shared<std::optional<Response>>();
   client.closing = true;
+  // The login is checked only once the node knows that its users are current, as an operator's command is.
+  const bool revocable = request.login && request.path != "/live" && request.path != "/ready";
   client.dispatcher.defer(
       client,
-      [response, head = request.head, deadline = os::now() + kLongestWait](
-          resp::Writer& out, Instant now) -> std::optional<Instant> {
+      [this, &checks = client.dispatcher.checks(), request, response, revocable, routed = false,
+       deadline = os::now() + kLongestWait](resp::Writer& out,
+                                            Instant now) mutable -> std::optional<Instant> {
+        if (!routed) {
+          const LoginVerdict verdict =
+              revocable ? checks.judge_login(LoginStake::kOperation, now) : LoginVerdict::kRun;
+          if (verdict == LoginVerdict::kWait && now < deadline) return now + kAskAboutLoginEvery;
+          routed = true;
+          deadline = now + kLongestWait;
+          if (verdict == LoginVerdict::kRun) {
+            route(request, [response](Response given) { *response = std::move(given); });
+          } else {
+            *response = {HTTP_STATUS_SERVICE_UNAVAILABLE,
+                         fmt::format("{}\n", resp::text_of(resp::Reason::kOperatorUnproven))};
+          }
+        }
         if (!*response && now < deadline) return deadline;
         out.raw((*response ? **response : Response{HTTP_STATUS_SERVICE_UNAVAILABLE, "No answer in time\n"})
-                    .encoded(head));
+                    .encoded(request.head));
         return std::nullopt;
       });
-  route(request, [response](Response given) { *response = std::move(given); });
   return input.size();
 }
 

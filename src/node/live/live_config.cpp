@@ -16,7 +16,8 @@ using Kind = SharedValue::Kind;
 
 constexpr Duration kLookAtFollowersEvery = 250ms;
 constexpr Duration kTimeToCompare = 1s;
-constexpr Duration kLongestDelay = 1s;  // Of a request that runs whether or not the users are confirmed.
+constexpr Duration kLongestDelay = 1s;  // Of a login, which runs whether or not the users are confirmed.
+constexpr Duration kAskForProofAfter = 2s;
 constexpr Duration kRefuseAfter = 3s;
 constexpr std::size_t kMaxNames = 2048;
 // A name that was deleted or reset is kept too, so that no node can bring it back.
@@ -77,6 +78,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
               if (store.behind(os::now())) executor_.log_out(shared.name);
               if (doubtful) executor_.log_out_lapsed(shared.name);
             }),
+      operators(settings, folder),
       settings_(settings),
       initial_(settings),
       exposed_(!os::Endpoint::resolve(settings.bound()).loopback()),
@@ -143,8 +145,10 @@ LoginVerdict LiveConfig::judge(LoginStake stake, Instant now) {
   const Duration waited = store.unconfirmed_for(now);
   if (stake == LoginStake::kSecrecy)
     return waited < kRefuseAfter ? LoginVerdict::kWait : LoginVerdict::kRefuse;
+  if (stake == LoginStake::kOperation)
+    return waited < kAskForProofAfter && !store.isolated() ? LoginVerdict::kWait : LoginVerdict::kRefuse;
   if (waited < kLongestDelay && !store.isolated()) return LoginVerdict::kWait;
-  if (stake == LoginStake::kLogin) store.note_unconfirmed_login(now);
+  store.note_unconfirmed_login(now);
   return LoginVerdict::kRun;
 }
 

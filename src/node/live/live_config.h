@@ -9,6 +9,7 @@
 #include "commands/executor.h"
 #include "node/health.h"
 #include "node/live/login_guard.h"
+#include "node/live/operator_check.h"
 #include "node/live/shared_store.h"
 #include "node/settings/settings.h"
 #include "replication/shard_copy.h"
@@ -41,6 +42,7 @@ class LiveConfig {
   Instant tick(const cluster::Routing& routing, replication::ShardCopy& replica, Instant now);
 
   SharedStore store;
+  const OperatorCheck operators;
 
  private:
   void require_closed(const commands::Users& users) const;

@@ -28,7 +28,8 @@ LoginStake stake_of(const Session& session, const Prepared& request, bool gated)
   if (gated) return kNone;
   if (command.has(kOnReplicas) && command.has(kRead)) return kSecrecy;
   if (!command.has(kAdmin | kDangerous)) return kNone;
-  return command.has(kConfidential) ? kSecrecy : kOperation;
+  if (command.has(kConfidential)) return kSecrecy;
+  return session.proven_operator ? kNone : kOperation;
 }
 
 }  // namespace quorate::node

@@ -10,11 +10,11 @@ namespace quorate::node {
 // How much a request depends on the node having confirmed its users with other nodes.
 enum class LoginStake : std::uint8_t {
   kNone,
-  // These two wait for a moment and then run all the same, since an operator must be able to get into a node
-  // that is cut off, to see its status and to recover the cluster.
+  // It waits for a moment and then runs all the same, since an operator must be able to get into a node that
+  // is cut off. What the login may then do is judged by the other two, which are refused in the end.
   kLogin,
-  kOperation,
-  kSecrecy,  // It shows keys, users or messages, or changes users or settings. It is refused in the end.
+  kOperation,  // An administrator's command, unless the connection has passed the OperatorCheck.
+  kSecrecy,    // It shows keys, users or messages, or changes users or settings.
 };
 enum class LoginVerdict { kRun, kWait, kRefuse };
 

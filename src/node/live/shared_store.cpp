@@ -41,14 +41,13 @@ struct SharedFile {
 using Peer = cluster::Routing::Node;
 
 // Whether these nodes must, between them, have every complete change of users. A majority of all nodes has
-// it, and so has every in-sync copy of every shard. No sample of the nodes would do, as all of it may be cut
-// off.
+// it, and so has every shard's primary. That may by now be any node that could lead the shard. No sample of
+// the nodes would do, as all of it may be cut off.
 bool must_know(const cluster::Routing& routing, const std::vector<NodeId>& witnesses) {
   if (2 * witnesses.size() >= routing.nodes.size()) return true;
   std::vector<bool> heard(routing.shards.size()), missed(routing.shards.size());
   for (const Peer& node : routing.nodes) {
-    if (node.in_sync && node.shard)
-      (std::ranges::count(witnesses, node.id) > 0 ? heard : missed)[*node.shard] = true;
+    if (node.may_lead) (std::ranges::count(witnesses, node.id) > 0 ? heard : missed)[*node.may_lead] = true;
   }
   for (std::size_t shard = 0; shard < heard.size(); ++shard) {
     if (heard[shard] && !missed[shard]) return true;
@@ -157,8 +156,8 @@ void SharedStore::compare(const cluster::Routing& routing, Instant now) {
     // Whole shards, and its own first.
     const std::size_t count = routing.shards.size(), shift = random_.below(count);
     std::ranges::stable_sort(peers, {}, [&](const Peer* peer) {
-      if (!peer->in_sync || !peer->shard) return count + 1;
-      return peer->shard == self.shard ? 0 : 1 + (*peer->shard + shift) % count;
+      if (!peer->may_lead) return count + 1;
+      return peer->may_lead == self.shard ? 0 : 1 + (*peer->may_lead + shift) % count;
     });
   } else if (!random_.chance(0.25)) {
     std::ranges::partition(peers, &Peer::in_sync);

@@ -15,7 +15,7 @@ constexpr std::size_t kNodesAskedForEchoes = 8;
 constexpr std::int64_t kSameFailWithinUs = 10'000'000;
 
 Json fetch(const Address& address, const client::Access& access, std::int64_t since_us, bool echoes) try {
-  client::Client client(address, access, 1s);
+  client::Client client(address, access, 2s);  // A node that is cut off takes a second over the login.
   return administer(client, "EVENTS", {{"since_us", since_us}, {"echoes", echoes}});
 } catch (const std::runtime_error&) {
   return nullptr;
