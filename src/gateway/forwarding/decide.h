@@ -65,7 +65,8 @@ struct Decision {
   bool starts_holding_up = false;  // The caller is to set ShardHealth::holds_up_since to now.
 };
 
-// It gives Send only for Obstacle::kNone, and then never WaitUntil.
+// It gives Send only for Obstacle::kNone, and then never WaitUntil. A request with no obstacle, trouble or
+// doubt is always sent to a shard with no outage, so the caller need not ask about that.
 Decision decide(const Situation& request, const ShardHealth& shard, const Options& limits, Instant now);
 
 // Whether the shard's outage has lasted longer than a request would wait.

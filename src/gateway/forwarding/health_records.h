@@ -18,6 +18,9 @@ class HealthRecords {
 
   // Reads and writes have separate outages. `shard` may be kNoShard.
   ShardHealth of(ShardIndex shard, bool writes) const;
+  bool has_outage(ShardIndex shard, bool writes) const {
+    return shard < records_.size() && records_[shard].outages[writes].since != kNever;
+  }
   const resp::Refusal& error_of(ShardIndex shard, bool writes) const {
     return records_[shard].errors[writes];
   }

@@ -243,6 +243,10 @@ Situation Sender::situation_of(const Request& request, Obstacle obstacle) const 
 // it.
 bool Sender::is_past_hope(Request& request, ShardIndex shard, Instant now) {
   const bool writes = request.surely_writes();
+  // This is the common case, in which decide() says Send whatever else holds.
+  if (request.trouble.since == kNever && !request.in_doubt() && !parts_.health.has_outage(shard, writes))
+      [[likely]]
+    return false;
   const ShardHealth health = parts_.health.of(request.in_doubt() ? request.last_send.shard : shard, writes);
   const Decision decision = decide(situation_of(request, Obstacle::kNone), health, options_, now);
   if (const Refuse* const refuse = std::get_if<Refuse>(&decision.action);

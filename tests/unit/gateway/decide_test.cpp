@@ -45,6 +45,7 @@ struct Row {
 const Row kRows[] = {
     {"a fresh request goes", {}, kHealthy, kSend},
     {"a fresh request tries a shard that is said to be down", {}, down_for(60s), kSend},
+    {"even for a closed client that others wait behind", closed(holding_up(hasty({}))), loading(), kSend},
     {"a repeat goes within the hold time", troubled(kNone, 9999ms), kHealthy, kSend},
     {"and not after it", troubled(kNone, 10s), kHealthy, kRefuse},
     {"a shard past hope gets nothing", {}, failing(11s, 50ms), Refuse::kWithShardsError},
