@@ -33,4 +33,4 @@ One full replica also failed a gateway's subscriptions, which took its refusal o
 A model tester then showed that one user's blocked clients could take every private link, so that another's `WATCH` got `TRYAGAIN`. A user with under a sixteenth of them may now pass their limit, by up to a quarter for all users together.
 Taking a link away would have ended a blocked command or a watch. Subscribers' links are not shared out.
 
-**Tests.** `tests/cluster/test_gateway_seats.py`.
+**Tests.** `tests/cluster/test_gateway_quota.py`.

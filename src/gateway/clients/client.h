@@ -112,7 +112,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool closing = false;      // It is closed once it has its replies.
   bool input_ended = false;  // It is closing once it has no whole request left.
   bool closed = false;
-  bool seated = false;            // It counts towards the most clients.
+  bool admitted = false;          // It counts towards the most clients.
   bool doomed = false;            // It is closed in the next turn.
   bool blocking = false;          // Its last request was a blocking command.
   std::optional<Slot> sole_slot;  // Of its requests in flight, if they all have the same.
@@ -131,7 +131,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   Instant trusted_at;  // When it connected, or was last seen to be logged in.
 
   std::shared_ptr<Login> login;  // Null until a node has accepted one.
-  std::string share_of;          // The user as whom it took another's seat, whoever it has become since.
+  std::string share_of;          // The user as whom it took another's place, whoever it has become since.
   std::shared_ptr<Login> candidate;
   Instant candidate_since;
   Instant map_awaited_until = kNever;

@@ -24,7 +24,7 @@ SocketUser& Clients::add(Socket& socket, Endpoints endpoints) {
   Client& client = *(clients_[++last_id_] = std::make_unique<Client>(*this, socket, std::move(endpoints)));
   client.id = last_id_;
   client.opened_at = client.active_at = client.trusted_at = parts_.dialler.host.now();
-  seat_or_try(client);
+  admit_or_try(client);
   return client;
 }
 
@@ -153,7 +153,7 @@ void Clients::look_at(Client& client) {
 void Clients::close(Client& client) {
   if (std::exchange(client.closed, true)) return;
   if (client.socket != nullptr) std::exchange(client.socket, nullptr)->drop();
-  unseat(client);
+  uncount(client);
   client.replies.detach();
   client.transaction.reset();
   client.subscribing.reset();

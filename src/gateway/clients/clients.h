@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "base/seat_shares.h"
+#include "base/connection_quota.h"
 #include "gateway/clients/call.h"
 
 namespace quorate::gateway {
@@ -36,8 +36,9 @@ class Clients {
   bool has_room_for_records() const { return parts_.forwarder.record_bytes() < options_.memory / 4; }
   void look_again(Client& client);
   void count(Client& client, std::size_t unread = 0);
-  // For one whose login was accepted. If it has no seat and gets none, it is closed after its next reply.
-  bool claim_seat(Client& client, const Login& login);
+  // For one whose login was accepted. If it is on trial and cannot be admitted, it is closed after its next
+  // reply.
+  bool claim_share(Client& client, const Login& login);
   // For a subscriber that needs a link when none is free. True if another user's subscriber has been closed
   // for it.
   bool claim_link(const Client& client);
@@ -46,12 +47,12 @@ class Clients {
   void note_subscriber(Client& client) { subscribers_.insert(client.id); }
 
  private:
-  void seat_or_try(Client& client);
-  void seat(Client& client);
-  void unseat(Client& client);
+  void admit_or_try(Client& client);
+  void admit(Client& client);
+  void uncount(Client& client);
   void end_trial(Client& client);
   Instant end_long_trials(Instant now);
-  std::optional<SeatShares::Seat> seat_of(std::uint64_t id) const;
+  std::optional<ConnectionQuota::Use> use_of(std::uint64_t id) const;
   bool has_room(const Client& client) const;
   static bool is_slow_reader(const Client& client);
   bool must_wait(Client& client) const;
@@ -74,8 +75,8 @@ class Clients {
   std::uint64_t last_id_ = 0;
   std::size_t open_ = 0;
   std::vector<Client*> on_trial_;  // Oldest first.
-  SeatShares shares_;
-  SeatShares link_shares_;
+  ConnectionQuota quota_;
+  ConnectionQuota link_quota_;
   std::size_t memory_ = 0;
   std::vector<Client*> listed_;
   std::vector<Client*> looking_;

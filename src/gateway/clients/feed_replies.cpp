@@ -68,7 +68,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   }
   if (!asked.subscribes) return;
 
-  // That node closes the link, and a spare can wait for a seat.
+  // That node closes the link, and a spare can wait for room.
   if (error && tokens[0].text == kFull && !entry->second.feeds[&feed].needed) return;
   if (error && !resp::worth_retrying(reply))
     return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_broken();

@@ -71,7 +71,7 @@ Instant Clients::end_long_trials(Instant now) {
   return kNever;
 }
 
-std::optional<SeatShares::Seat> Clients::seat_of(std::uint64_t id) const {
+std::optional<ConnectionQuota::Use> Clients::use_of(std::uint64_t id) const {
   const auto found = open_.find(id);
   if (found == open_.end()) return std::nullopt;
   const Connection& client = *found->second;
@@ -79,16 +79,16 @@ std::optional<SeatShares::Seat> Clients::seat_of(std::uint64_t id) const {
   if (client.seat != Connection::Seat::kOrdinary || !(client.authenticated || taken)) return std::nullopt;
   const bool in_use = client.state != Connection::State::kRunning || client.has_held_replies() ||
                       client.subscriptions || client.gateway;
-  return SeatShares::Seat{taken ? client.extras_or_null->share_of : client.user->name,
-                          !taken && client.user->powerless, in_use, client.active_at};
+  return ConnectionQuota::Use{taken ? client.extras_or_null->share_of : client.user->name,
+                              !taken && client.user->powerless, in_use, client.active_at};
 }
 
 bool Clients::may_run(Connection& client, const commands::Prepared* request) {
   if (!has_ordinary_seat()) {
     if (may_run_past_limit(client, request)) return true;
     if (!client.authenticated || client.user->powerless) return false;
-    const auto other = shares_.yield_to(client.id, client.user->name, open_,
-                                        std::bind_front(&Clients::seat_of, this), limit(), os::now());
+    const auto other = quota_.yield_to(client.id, client.user->name, open_,
+                                       std::bind_front(&Clients::use_of, this), limit(), os::now());
     if (!other) return false;
     client.extras().share_of = client.user->name;
     drop(*open_.at(*other));

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/seat_shares.h"
+#include "base/connection_quota.h"
 #include "node/clients/connection.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
@@ -62,7 +62,7 @@ class Clients {
   bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
   bool may_run_past_limit(Connection& client, const commands::Prepared* request);
   std::size_t reserved_seats() const;
-  std::optional<SeatShares::Seat> seat_of(std::uint64_t id) const;
+  std::optional<ConnectionQuota::Use> use_of(std::uint64_t id) const;
   Connection* longest_on_trial() const;
   void end_trial(Connection& client);
   Instant end_long_trials(Instant now);
@@ -83,7 +83,7 @@ class Clients {
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
   Instant next_idle_check_{};
   Instant next_stranger_check_{};
-  SeatShares shares_;
+  ConnectionQuota quota_;
   Instant quiet_until_{};  // Limits the log of clients closed for memory.
 };
 
