@@ -1,7 +1,6 @@
 // Commands about the connection itself.
-#include <fmt/core.h>
-
 #include "commands/families.h"
+#include "commands/greeting.h"
 #include "commands/parts.h"
 
 namespace quorate::commands {
@@ -32,56 +31,19 @@ void auth(Call& call) {
   if (log_in(call, call.size() == 3 ? call[1] : kDefaultUser, call.args.back())) call.reply.ok();
 }
 
-void describe_server(Call& call) {
-  resp::Writer& reply = call.reply;
-  reply.map(7);
-  for (const std::string_view text :
-       std::initializer_list<std::string_view>{"server", "quorate", "version", kRedisVersion, "proto"}) {
-    reply.bulk(text);
-  }
-  reply.integer(static_cast<int>(reply.protocol()));
-  reply.bulk("id");
-  reply.integer(static_cast<std::int64_t>(call.session.id));
-  for (const char* text :
-       {"mode", "cluster", "role", call.executor.parts().tenure ? "master" : "replica", "modules"}) {
-    reply.bulk(text);
-  }
-  reply.array(0);
-}
-
 void hello(Call& call) {
-  resp::Protocol protocol = call.session.protocol;
-  if (call.size() > 1) {
-    const auto version = call.integer(1, "ERR Protocol version is not an integer or out of range");
-    if (!version) return;
-    if (*version != 2 && *version != 3) return call.fail("NOPROTO unsupported protocol version");
-    protocol = static_cast<resp::Protocol>(*version);
-  }
-  std::size_t user_at = 0;
-  std::size_t name_at = 0;
-  for (std::size_t i = 2; i < call.size(); i += 2) {
-    if (call.is(i, "auth") && i + 2 < call.size()) {
-      user_at = ++i;
-    } else if (call.is(i, "setname") && i + 1 < call.size()) {
-      name_at = i + 1;
-      if (!is_printable_word(call[name_at])) {
-        return call.fail("ERR Client names cannot contain spaces, newlines or special characters.");
-      }
-    } else {
-      return call.fail(fmt::format("ERR Syntax error in HELLO option '{}'", call[i].substr(0, 128)));
-    }
-  }
-  if (user_at != 0 && !log_in(call, call[user_at], call[user_at + 1])) return;
+  const std::optional<Hello> asked = Hello::read(call.args, call.reply);
+  if (!asked || (asked->login && !log_in(call, asked->login->user, asked->login->password))) return;
   if (!call.session.authenticated) {
     return call.fail(
         "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH "
         "<user> <pass> option can be used to authenticate the client and select the RESP protocol version at "
         "the same time");
   }
-  if (name_at != 0) call.session.name = call[name_at];
-  call.session.protocol = protocol;
-  call.reply.set_protocol(protocol);
-  describe_server(call);
+  if (asked->name) call.session.name = *asked->name;
+  call.session.protocol = asked->protocol;
+  call.reply.set_protocol(asked->protocol);
+  Hello::write_answer(call.session.id, static_cast<bool>(call.executor.parts().tenure), call.reply);
 }
 
 void ping(Call& call) {

@@ -2,25 +2,19 @@
 #include <fmt/core.h>
 
 #include "commands/client_filter.h"
-#include "commands/executor.h"
+#include "commands/greeting.h"
 #include "gateway/clients/clients.h"
 
 namespace quorate::gateway {
 namespace {
 
-constexpr std::string_view kBadName =
-    "ERR Client names cannot contain spaces, newlines or special characters.";
 constexpr std::size_t kLongestPassword = 16 << 10;
-
-bool is_label(std::string_view text) {
-  return text.size() <= 1024 && std::ranges::all_of(text, [](char c) { return c > ' ' && c <= '~'; });
-}
 
 // Null if the call is put off, or has failed.
 std::shared_ptr<Login> check_login(Call& call, std::string_view user, std::string_view password,
                                    bool anonymous = false) {
   if (!anonymous && (user.empty() || user.size() > kLongestPassword || password.size() > kLongestPassword))
-    return call.fail("WRONGPASS invalid username-password pair or user is disabled."), nullptr;
+    return call.fail(text_of(resp::Reason::kWrongPass)), nullptr;
   if (!call.await_verdict(user, password)) return nullptr;
   std::shared_ptr<Login> login = std::move(call.client.candidate);
   return call.admits(*login) ? login : nullptr;
@@ -34,46 +28,16 @@ void auth(Call& call) {
   call.reply.ok();
 }
 
-void describe_server(Call& call) {
-  resp::Writer& reply = call.reply;
-  reply.map(7);
-  for (const std::string_view text : std::initializer_list<std::string_view>{
-           "server", "quorate", "version", commands::kRedisVersion, "proto"})
-    reply.bulk(text);
-  reply.integer(static_cast<int>(reply.protocol()));
-  reply.bulk("id");
-  reply.integer(static_cast<std::int64_t>(call.client.id));
-  for (const char* text : {"mode", "cluster", "role", "master", "modules"}) reply.bulk(text);
-  reply.array(0);
-}
-
 void hello(Call& call) {
-  resp::Protocol protocol = call.client.protocol;
-  if (call.size() > 1) {
-    const auto version = commands::parse_integer(call[1]);
-    if (!version) return call.fail("ERR Protocol version is not an integer or out of range");
-    if (*version != 2 && *version != 3) return call.fail("NOPROTO unsupported protocol version");
-    protocol = static_cast<resp::Protocol>(*version);
-  }
-  std::size_t user_at = 0;
-  std::size_t name_at = 0;
-  for (std::size_t i = 2; i < call.size(); i += 2) {
-    if (call.is(i, "auth") && i + 2 < call.size()) {
-      user_at = ++i;
-    } else if (call.is(i, "setname") && i + 1 < call.size()) {
-      name_at = i + 1;
-      if (!is_label(call[name_at])) return call.fail(kBadName);
-    } else {
-      return call.fail(fmt::format("ERR Syntax error in HELLO option '{}'", call[i].substr(0, 128)));
-    }
-  }
-  std::shared_ptr<Login> login = user_at != 0        ? check_login(call, call[user_at], call[user_at + 1])
+  const auto asked = commands::Hello::read(call.args, call.reply);
+  if (!asked) return;
+  std::shared_ptr<Login> login = asked->login ? check_login(call, asked->login->user, asked->login->password)
                                  : call.client.login ? call.client.login
                                                      : check_login(call, "", "", true);
   if (!login) return;
-  if (name_at != 0) call.client.name = call[name_at];
-  call.log_in(std::move(login), protocol);
-  describe_server(call);
+  if (asked->name) call.client.name = *asked->name;
+  call.log_in(std::move(login), asked->protocol);
+  commands::Hello::write_answer(call.client.id, true, call.reply);
 }
 
 void ping(Call& call) {
@@ -111,18 +75,15 @@ void id(Call& call) { call.reply.integer(static_cast<std::int64_t>(call.client.i
 void getname(Call& call) { call.client.name.empty() ? call.reply.null() : call.reply.bulk(call.client.name); }
 
 void setname(Call& call) {
-  if (!is_label(call[2])) return call.fail(kBadName);
+  if (!commands::check_client_name(call[2], call.reply)) return;
   call.client.name = call[2];
   call.reply.ok();
 }
 
 void setinfo(Call& call) {
-  const bool name = call.is(2, "lib-name");
-  if (!name && !call.is(2, "lib-ver"))
-    return call.fail(fmt::format("ERR Unrecognized option '{}'", call[2].substr(0, 64)));
-  if (!is_label(call[3]))
-    return call.fail(fmt::format("ERR {} cannot contain spaces, newlines or special characters.", call[2]));
-  (name ? call.client.library_name : call.client.library_version) = call[3];
+  const auto field = commands::read_library_field(call.args, call.reply);
+  if (!field) return;
+  (field == commands::LibraryField::kName ? call.client.library_name : call.client.library_version) = call[3];
   call.reply.ok();
 }
 

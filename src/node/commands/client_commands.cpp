@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "commands/client_filter.h"
+#include "commands/greeting.h"
 #include "node/commands/families.h"
 #include "os/clock.h"
 #include "os/socket.h"
@@ -104,20 +105,16 @@ void getname(Call& call) {
 }
 
 void setname(Call& call) {
-  if (!is_printable_word(call[2]))
-    return call.fail("ERR Client names cannot contain spaces, newlines or special characters.");
+  if (!check_client_name(call[2], call.reply)) return;
   call.session.name = call[2];
   call.reply.ok();
 }
 
 void setinfo(Call& call) {
-  const bool name = call.is(2, "lib-name");
-  if (!name && !call.is(2, "lib-ver"))
-    return call.fail(fmt::format("ERR Unrecognized option '{}'", call[2].substr(0, 64)));
-  if (!is_printable_word(call[3]))
-    return call.fail(fmt::format("ERR {} cannot contain spaces, newlines or special characters.", call[2]));
+  const std::optional<LibraryField> field = read_library_field(call.args, call.reply);
+  if (!field) return;
   Connection::Extras& extras = client_of(call).extras();
-  (name ? extras.library_name : extras.library_version) = call[3];
+  (field == LibraryField::kName ? extras.library_name : extras.library_version) = call[3];
   call.reply.ok();
 }
 
