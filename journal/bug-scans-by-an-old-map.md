@@ -33,3 +33,38 @@ about 10 ms before the target serves it. For other ranges the source's refusal h
 **Cost.** Those commands fail at a target while a range is copied to it, also if that move has stalled. They fail at a source while its ranges leave, and once more on each older connection.
 
 **Tests.** `tests/cluster/test_all_keys.py`, and `test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding` in `tests/clients/test_scanning.py`. All failed without the fix. Both testers' scripts pass.
+
+## Listing the slots that have left
+
+The third answer of the table above was built for 0.3.0, since a repeated key is safer than a missing one. [The rules](../docs/dev/serving-rules.md#direct-scans) describe it.
+
+**The rule.** A node lists every slot for which some map may name it. The primaries of any past map then cover all slots together, so no time limit is needed.
+
+**What was weighed.**
+
+| Choice | Verdict |
+| --- | --- |
+| Skip the moved slots for a connection that has fetched the map at this node since | This was the first design, and it is unsound. A library may refresh its map on that connection while the application still walks an older list of primaries. It would also spare only one node of many |
+| Record each range that has left | The set fragments without bound. A superset is always safe, so the record keeps all that the shard has had, with the smallest gaps filled until 64 ranges remain |
+| Go by the shard's record alone | A retired shard has no record. Its primary answered `CLUSTERDOWN` as a spare, at which phpredis's `keys()` dies, or later answered for another shard. So a node also covers what it has led since it started |
+| Keep that across restarts too | Every replaced node that later leads another shard would repeat a whole shard for good, in clusters that were never resharded. It was not built |
+| Let a replica trust its own view | A replica that was paused through a shrink listed only its shard's old slots, in 3 runs of 3. Its primary now answers only if the replica covers what the shard does, and the cursor's check covers all of the scan's slots |
+| Pass a flush on | The new owner would lose writes that came after its own flush. A flush keeps the refusal |
+
+**Cost.** One shard with 500,000 keys was resharded to four, each with two replicas, on a busy machine. One Python client listed the 11,111 keys that match a pattern. Each cell gives the milliseconds of every run.
+
+| Primaries asked | `scan-moved-slots` | Keys returned | `SCAN` | `KEYS` |
+| --- | --- | --- | --- | --- |
+| The only one, before | | 11,111 | 145, 181, 449 | 37, 41, 46 |
+| All four | no | 11,111 | 283, 307, 307, 318, 395, 431 | 29, 34, 36, 37, 40, 43 |
+| All four | yes | 19,443 | 618, 636, 683, 688, 708, 770 | 51, 56, 67, 71, 71, 77 |
+| The first one alone | yes | 11,111 | 459, 551, 605 | 34, 40, 42 |
+
+So a client with a new map pays about twice the time after that resharding, for good. A scan at one node also fails while a shard that took slots from it is down.
+
+There is a third cost, which the project's own migration tests met. A program that lists a node's keys and then reads each at that same node gets `MOVED` for those that have left. That failure is loud, and the miss was silent.
+Such a program can list inside `MULTI`, or its operator can set `scan-moved-slots no`.
+
+**What remains.** A flush by an old map leaves the keys of shards that the map lacks. A node that has restarted and joined another shard answers for that shard, and cannot tell that a client takes it for its earlier one.
+
+**Tests.** `tests/cluster/test_moved_scans.py`, and `test_clients_that_keep_their_first_map_list_every_key_after_reshardings` with six stock clients. The test of the paused replica failed without the primary's check, and the others failed on 0.2.1.

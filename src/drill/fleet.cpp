@@ -7,11 +7,11 @@
 #include <csignal>
 #include <deque>
 
+#include "base/log_words.h"
 #include "drill/folders.h"
 #include "drill/machine.h"
 #include "os/clock.h"
 #include "os/entropy.h"
-#include "os/log_words.h"
 #include "storage/posix_file_system.h"
 #include "tools/local/process.h"
 
@@ -142,8 +142,8 @@ void Fleet::interrupt_needed(const Nodes& nodes) {
     bool needed = false;
     std::ifstream log(node(index).log());
     for (std::string line; std::getline(log, line);)
-      needed = line.find(os::kIsListening) == line.npos &&
-               (needed || line.find("cannot do without it") != line.npos);
+      needed = line.find(log_words::kIsListening) == line.npos &&
+               (needed || line.find(log_words::kIsNeeded) != line.npos);
     if (needed) tell_to_end({index}, SIGINT);
   }
 }

@@ -3,11 +3,11 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/log_words.h"
 #include "commands/keys/digest.h"
 #include "node/server.h"
 #include "os/clock.h"
 #include "os/log.h"
-#include "os/log_words.h"
 #include "os/text_file.h"
 
 namespace quorate::node {
@@ -56,7 +56,7 @@ void run_node(const Settings& settings, const std::string& version) {
   os::start_log_thread();
   keyspace::seed_tables(table_secret(settings));
   Server server(settings, version, claim(settings));
-  os::log_info("Quorate {}: node {} {} {}", version, server.id().hex(), os::kIsListening,
+  os::log_info("Quorate {}: node {} {} {}", version, server.id().hex(), log_words::kIsListening,
                settings.bound().text());
   server.run();
   os::log_info("Stopped");

@@ -142,3 +142,17 @@ def test_every_listing_that_ends_is_whole_while_shards_come_and_go(make_cluster)
         mover.join()
     assert whole > 0 and len(cluster.status()["shards"]) == 3
     assert gather(maps[0], scan) == KEYS
+
+
+def test_a_replica_that_missed_a_resharding_does_not_list_only_its_old_slots(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=2)
+    replica = cluster.replicas(0)[0]
+    with replica.connect() as client:
+        assert 0 < len(list_keys(client)) < len(KEYS)
+        replica.pause()
+        cluster.primary(0).admin("RESHARD", shards=1, confirm=True)
+        wait_until(lambda: cluster.primary(0).call("DBSIZE") == len(KEYS), "the last range", 60)
+        client.send(("KEYS", "*"))
+        replica.resume()
+        keys = client.read()
+    assert isinstance(keys, Error) or set(keys) == KEYS

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/log_words.h"
 #include "base/testing.h"
 #include "cluster/gossip/gossip.h"
 #include "cluster/state/succession.h"
@@ -69,10 +70,10 @@ bool Departure::waiting_can_help(ShardId shard) const {
 void Departure::say(const Need& need) {
   const std::string who =
       need.kind == Need::Kind::kCopy ? fmt::format("shard {}", need.shard.value) : "a majority of the voters";
-  const Vitals::Problem problem{
-      "needed", fmt::format("was told to stop, but {} cannot do without it. It keeps serving until it can be "
-                            "spared; SIGINT stops it at once",
-                            who)};
+  const Vitals::Problem problem{"needed",
+                                fmt::format("was told to stop, but {} {}. It keeps serving until it can be "
+                                            "spared; SIGINT stops it at once",
+                                            who, log_words::kIsNeeded)};
   if (std::exchange(problem_, problem) != problem)
     log_.add({.kind = EventKind::kLeave, .text = "this node " + problem.text, .node = map_.id});
 }

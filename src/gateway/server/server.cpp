@@ -4,13 +4,13 @@
 
 #include <csignal>
 
+#include "base/log_words.h"
 #include "gateway/server/site.h"
 #include "gateway/server/sockets.h"
 #include "net/errands.h"
 #include "net/listener.h"
 #include "os/clock.h"
 #include "os/log.h"
-#include "os/log_words.h"
 #include "os/service_manager.h"
 #include "os/signals.h"
 #include "os/text_file.h"
@@ -64,8 +64,8 @@ class Server {
   void listen(os::Fd socket, bool tcp, std::string_view where) {
     listeners_.emplace_back(loop_, std::move(socket),
                             [this, tcp](os::Fd client) { accept(std::move(client), tcp); });
-    os::log_info("Quorate {}: gateway {} {} {}", settings_.core.version, gateway_.id(), os::kIsListening,
-                 where);
+    os::log_info("Quorate {}: gateway {} {} {}", settings_.core.version, gateway_.id(),
+                 log_words::kIsListening, where);
   }
 
   void accept(os::Fd socket, bool tcp) {

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "os/log_words.h"
+#include "base/log_words.h"
 #include "os/text_file.h"
 #include "tools/local/process.h"
 
@@ -23,7 +23,7 @@ LocalGateway::LocalGateway(LocalCluster& cluster, const Address& address) {
   const std::filesystem::path log = cluster.plan().dir / fmt::format("gateway-{}.log", address.port);
   std::filesystem::remove(log);
   pid_ = spawn(command, log, true);
-  while (os::read_text_file(log).find(os::kIsListening) == std::string::npos) {
+  while (os::read_text_file(log).find(log_words::kIsListening) == std::string::npos) {
     if (wait_for_exit(pid_, 10ms)) throw std::runtime_error("the gateway stopped: " + last_line(log));
   }
 }
