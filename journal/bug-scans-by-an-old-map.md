@@ -65,6 +65,9 @@ So a client with a new map pays about twice the time after that resharding, for 
 There is a third cost, which the project's own migration tests met. A program that lists a node's keys and then reads each at that same node gets `MOVED` for those that have left. That failure is loud, and the miss was silent.
 Such a program can list inside `MULTI`, or its operator can set `scan-moved-slots no`.
 
+**A bug in the first version.** `KEYS` fixed its slots when it was first offered. A stale replica was put off, caught up, and then passed its primary's check with its new slots while it asked for the old ones.
+The test of the paused replica showed that in 4 runs of 20. The slots are now worked out at every offer, less those that are done.
+
 **What remains.** A flush by an old map leaves the keys of shards that the map lacks. A node that has restarted and joined another shard answers for that shard, and cannot tell that a client takes it for its earlier one.
 
 **Tests.** `tests/cluster/test_moved_scans.py`, and `test_clients_that_keep_their_first_map_list_every_key_after_reshardings` with six stock clients. The test of the paused replica failed without the primary's check, and the others failed on 0.2.1.

@@ -14,7 +14,8 @@ struct Listing {
   // For SCAN, all that the whole scan covers: a page ends at the first that this node does not serve. For
   // KEYS, those that are still to be listed, which this node must all serve.
   SlotSet slots;
-  // For KEYS: what other shards have listed so far, as elements of the reply.
+  // For KEYS: the slots that other shards have listed so far, and their keys as elements of the reply.
+  SlotSet done;
   std::string keys;
   std::size_t count = 0;
 };

@@ -36,8 +36,9 @@ LateAnswer Lister::list(Connection& client, const commands::Prepared& request, s
   if (covered.empty()) return client.listing.reset(), nullptr;
   const commands::Command& command = *request.command;
   const bool paged = command.has(commands::kPaged);
-  if (paged || !client.listing)
-    client.listing = std::make_unique<commands::Listing>(slots_to_list(command, request.args, covered));
+  if (!client.listing) client.listing = std::make_unique<commands::Listing>();
+  // This node may have learned of more slots since the request was first offered.
+  client.listing->slots = slots_to_list(command, request.args, covered) - client.listing->done;
 
   const bool leads = replica_.leading();
   const SlotSet served = leads ? executor_.parts().db.served() : SlotSet();
@@ -114,11 +115,11 @@ void Lister::take_keys(Connection& client, const Question& question, resp::Write
   resp::read_token(keys, header);
   listing.keys += keys;
   listing.count += header.integer;
-  listing.slots = listing.slots - question.exchange->answer->listed;
+  listing.done = listing.done | question.exchange->answer->listed;
   client.waiting_since = kNever;
   if (const std::size_t most = executor_.options().max_reply_bytes; listing.keys.size() > most) {
     reply.error(fmt::format("ERR The reply would exceed {} bytes", most));
-  } else if (listing.slots.empty()) {
+  } else if ((listing.slots - listing.done).empty()) {
     reply.array(listing.count);
     reply.raw(listing.keys);
   } else {
