@@ -8,8 +8,8 @@ Exchange::Exchange(Host& host, const Ledger& ledger, std::uint64_t seed, HubLimi
     : host_(host),
       ledger_(ledger),
       limits_(limits),
-      outbox_(host, rounds_, ledger, seed, [this](std::string_view post, Instant made_at) {
-        publishers_[lane_of(read_post(post).channel)].add_kept(mark(), std::string(post), made_at, now_);
+      outbox_(host, rounds_, ledger, seed, [this](Lane lane, std::string_view post, Instant made_at) {
+        publishers_[lane].add_kept(mark(), std::string(post), made_at, now_);
       }) {
   Random random(~seed);
   for (Lane lane = 0; lane < kLanes; ++lane) {

@@ -100,13 +100,12 @@ bool Hub::append_offered() {
 // After a move, two shards may each keep some of one origin's messages, and the later must wait (P4).
 bool Hub::admit(const Offered& offered) {
   const std::optional<Post> post = decoded<Post>(offered.post);
-  const std::uint64_t latest = post ? log_.latest_of(post->id.origin) : 0;
-  if (post && post->id.number <= latest && !QUORATE_BROKEN("P4_repeat")) {
+  const auto has_had = [&](PostId id) { return id.number <= log_.latest_of(id.origin); };
+  if (post && has_had(post->id) && !QUORATE_BROKEN("P4_repeat")) {
     QUORATE_PROBE("offer_repeated");
     return true;
   }
-  const bool early =
-      post && post->kind == Post::Kind::kKept && post->id.number > latest + 1 && !QUORATE_BROKEN("P4_early");
+  const bool early = post && !has_had(post->predecessor()) && !QUORATE_BROKEN("P4_early");
   if (early && !offered.offer.insists) {
     QUORATE_PROBE("offer_early");
     parts_.wires.send(offered.from, lane_, frame::Declined{.early = true});

@@ -19,9 +19,10 @@ void Outbox::lead(Tenure tenure, const SlotSet& slots) {
 }
 
 Ledger::Arrival Outbox::keep(Slot slot, std::string_view channel, std::string_view text, Turn turn) {
-  PostId& id = last_ids_[lane_of(channel)];
-  ++id.number;
-  const std::string post = encoded(Post{id, Post::Kind::kKept, channel, text, turn});
+  const Lane lane = lane_of(channel);
+  PostId& id = last_ids_[lane];
+  const PostId follows = id.number++ == 0 ? last_untaken_[lane] : PostId();
+  const std::string post = encoded(Post{id, Post::Kind::kKept, channel, text, turn, follows});
   host_.write(slot, change::Keep{post});
   if (QUORATE_BROKEN("P3_commit")) release(ledger_.last_arrival(), kNever, kNever);
   return ledger_.last_arrival();
@@ -31,10 +32,18 @@ Ledger::Arrival Outbox::keep(Slot slot, std::string_view channel, std::string_vi
 void Outbox::release(Ledger::Arrival through, Instant made_at, Instant now) {
   const auto& all = ledger_.kept();
   for (auto next = all.upper_bound(released_); next != all.end() && next->first <= through; ++next) {
-    if (slots_.contains(next->second.slot))
-      pass_on_(next->second.post, next->first == through ? made_at : now);
+    if (!slots_.contains(next->second.slot)) continue;
+    const Post post = read_post(next->second.post);
+    const Lane lane = lane_of(post.channel);
+    if (post.id.origin == last_ids_[lane].origin) last_untaken_[lane] = post.id;
+    pass_on_(lane, next->second.post, next->first == through ? made_at : now);
   }
   released_ = std::max(released_, through);
+}
+
+void Outbox::note_taken(PostId id) {
+  taken_.push_back(id);
+  std::ranges::replace(last_untaken_, id, PostId());
 }
 
 void Outbox::doubt() {

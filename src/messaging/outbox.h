@@ -12,7 +12,7 @@ namespace quorate::messaging {
 
 class Outbox {
  public:
-  using PassOn = std::function<void(std::string_view post, Instant made_at)>;
+  using PassOn = std::function<void(Lane lane, std::string_view post, Instant made_at)>;
 
   Outbox(Host& host, Rounds& rounds, const Ledger& ledger, std::uint64_t seed, PassOn pass_on)
       : host_(host), rounds_(rounds), ledger_(ledger), random_(seed), pass_on_(std::move(pass_on)) {}
@@ -25,7 +25,7 @@ class Outbox {
   void release(Ledger::Arrival through, Instant made_at, Instant now);
   // Some messages may or may not be committed, so a round of its own has to show that.
   void doubt();
-  void note_taken(PostId id) { taken_.push_back(id); }
+  void note_taken(PostId id);
   // Returns when it is next due.
   Instant tick(Instant now);
 
@@ -41,6 +41,7 @@ class Outbox {
   Tenure tenure_;
   SlotSet slots_;
   std::array<PostId, kLanes> last_ids_{};
+  std::array<PostId, kLanes> last_untaken_{};  // Of this node's own messages that are committed.
   Ledger::Arrival released_ = 0;
   Ledger::Arrival doubted_ = 0;  // Those up to here wait for `round_`.
   Round round_;

@@ -64,8 +64,15 @@ struct Post {
   std::string_view channel;
   std::string_view text;
   Turn turn;
+  // The first kept message of an origin names the last that its node published in an earlier tenure, unless a
+  // hub is known to have that. A connection may have outlasted the tenure.
+  PostId follows;
 
-  QUORATE_FIELDS(id, kind, channel, text, turn)
+  // The message that a hub must have first. Its number is 0 if there is none.
+  PostId predecessor() const {
+    return kind != Kind::kKept ? PostId() : id.number > 1 ? PostId{id.origin, id.number - 1} : follows;
+  }
+  QUORATE_FIELDS(id, kind, channel, text, turn, follows)
 };
 
 // For bytes that have been decoded once before. The result points into them.

@@ -8,6 +8,9 @@ namespace {
 
 TEST(Messages, KeepEveryRule) { expect_every_rule_kept(run_trial, 300); }
 
+// A connection outlasts a tenure of its node, and a move then parts its messages of the two tenures.
+TEST(Messages, KeepOrderAcrossTenures) { EXPECT_FALSE(run_trial(4630).violation); }
+
 TEST(Messages, ReplayExactly) { expect_exact_replay(run_trial); }
 
 class MessageRule : public ::testing::TestWithParam<std::string> {};
