@@ -51,8 +51,8 @@ class Host {
   virtual void push(Session& session, std::string_view message) = 0;
   // Comes before the push of a PUBLISH, which no primary has passed for this subscriber.
   virtual void guard_message(Session& /*subscriber*/) {}
-  // Whether a PUBLISH to this channel must be refused, since too many wait for its hub.
-  virtual bool is_backed_up(std::string_view /*channel*/) { return false; }
+  // Whether a PUBLISH to this channel must be refused, since its hub takes no messages or too few.
+  virtual bool is_backed_up(std::string_view /*channel*/, Publishing /*publishing*/) { return false; }
   // For the request that has just run, before its entries go into the stream. Returns them, with those that
   // keep its classic messages. The result is valid until the next call.
   virtual std::string_view route(std::span<Message> /*messages*/, std::string_view entries) {

@@ -47,6 +47,9 @@ inline constexpr Duration kTimeToFollow = 5s;
 
 inline constexpr std::size_t kMaxPublishedBytes = 64 << 20;  // By one request.
 
+// Whether a PUBLISH is a request of its own, or runs inside a script or transaction.
+enum class Publishing : std::uint8_t { kDirect, kForGateway, kInside };
+
 struct Message {
   enum class Reach : std::uint8_t {
     kCluster,  // A channel's subscribers on every node.

@@ -55,7 +55,9 @@ void publish(Call& call) {
     parts.stop("ERR One transaction or script may publish 64 MiB at most, so nothing was changed");
     return call.fail(parts.stop_error);
   }
-  if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1])) {
+  const Publishing publishing = parts.current.in_script || call.session.in_multi ? Publishing::kInside
+                                : call.session.gateway ? Publishing::kForGateway : Publishing::kDirect;
+  if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1], publishing)) {
     parts.stop(std::string(text_of(resp::Reason::kHubBackedUp)));
     return call.fail(parts.stop_error);
   }

@@ -92,7 +92,7 @@ void Exchange::take_as_hub(LinkId link, const Frame& frame, Instant now) {
 void Exchange::take_from_hub(const Frame& frame, Instant now) {
   Publisher& publisher = publishers_[frame.lane];
   Listener& listener = listeners_[frame.lane];
-  std::visit(Overloaded{[&](const frame::Taken& taken) { publisher.take(taken); },
+  std::visit(Overloaded{[&](const frame::Taken& taken) { publisher.take(taken, now); },
                         [&](const frame::Declined& declined) {
                           publisher.take(declined, now);
                           restart(wires_.follow_hint(frame.lane, declined.hub), false, now);

@@ -57,9 +57,8 @@ class Exchange {
   // A name now has this many subscribers here. Returns how often the ticket will be settled.
   std::size_t want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket);
 
-  // Of the messages that wait here for this lane's hub.
-  std::size_t bytes_waiting(Lane lane) const { return publishers_[lane].bytes(); }
-  // Whether any of them would end with this node, since no shard keeps them.
+  const Publisher& publisher(Lane lane) const { return publishers_[lane]; }
+  // Whether any message would end with this node, since no shard keeps it.
   bool has_own_messages() const { return std::ranges::any_of(publishers_, &Publisher::has_own_messages); }
   // A mark that lies after all that has been published or asked so far.
   Serial mark() { return ++serials_; }

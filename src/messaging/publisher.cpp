@@ -27,7 +27,7 @@ void Publisher::push(Item item) {
   queue_.push_back(std::move(item));
 }
 
-void Publisher::take(const frame::Taken& taken) {
+void Publisher::take(const frame::Taken& taken, Instant now) {
   for (; !queue_.empty() && queue_.front().serial <= taken.serial; queue_.pop_front()) {
     const Item& item = queue_.front();
     bytes_ -= item.bytes();
@@ -36,6 +36,7 @@ void Publisher::take(const frame::Taken& taken) {
     if (item.kind == Post::Kind::kPlain) host_.settle(item.ticket, true);
     backoff_ = {};
     early_since_ = kNever;
+    taken_at_ = now;
   }
   insists_ &= !queue_.empty();
 }
@@ -47,7 +48,7 @@ void Publisher::take(const frame::Declined& declined, Instant now) {
 }
 
 void Publisher::restart(bool failed, Instant now) {
-  if (QUORATE_BROKEN("P1_resend") && sent_ > 0) take(frame::Taken{queue_[sent_ - 1].serial});
+  if (QUORATE_BROKEN("P1_resend") && sent_ > 0) take(frame::Taken{queue_[sent_ - 1].serial}, now);
   sent_ = sent_bytes_ = 0;
   opened_ = insists_ = false;
   failed ? backoff_.fail(now) : void(backoff_ = {});

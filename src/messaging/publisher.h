@@ -22,7 +22,7 @@ class Publisher {
   void add(Serial serial, Post post, Ticket ticket, Instant made_at, Instant now);
   void add_kept(Serial serial, std::string post, Instant made_at, Instant now);
 
-  void take(const frame::Taken& taken);
+  void take(const frame::Taken& taken, Instant now);
   void take(const frame::Declined& declined, Instant now);
   // The lane has another hub, or its link has failed.
   void restart(bool failed, Instant now);
@@ -30,6 +30,10 @@ class Publisher {
   Instant tick(Instant now);
 
   std::size_t bytes() const { return bytes_; }
+  // For how long messages have waited, and the hub has taken none.
+  Duration stalled_for(Instant now) const {
+    return queue_.empty() ? Duration() : now - std::max(taken_at_, queue_.front().added_at);
+  }
   bool has_own_messages() const {
     return std::ranges::any_of(queue_, [](const Item& item) { return item.kind != Post::Kind::kKept; });
   }
@@ -64,6 +68,7 @@ class Publisher {
   std::size_t sent_ = 0;  // This many of the oldest have been offered since the last restart.
   std::size_t sent_bytes_ = 0;
   bool opened_ = false;
+  Instant taken_at_ = Instant::min();
   Backoff backoff_;
   Instant early_since_ = kNever;  // The hub has waited for another shard's messages, and taken none.
   bool insists_ = false;

@@ -229,7 +229,7 @@ inline constexpr RefusalRow kRefusals[] = {
      "TRYAGAIN Slots have left this node, and their present owner has not answered for them"},
     {kReady, kRequest, Ran::kNo, Remedy::kGateway, "READY Send the command again if its client still waits"},
     {kHubBackedUp, kKeys, Ran::kNo, Remedy::kRetry,
-     "TRYAGAIN Too many messages wait for this channel's hub, so nothing was changed or published"},
+     "TRYAGAIN This channel's hub is down or far behind, so nothing was changed or published"},
     {kUnconfirmedMessage, kRequest, Ran::kMaybe, Remedy::kNone,
      "INDOUBT The channel's hub has not confirmed the message; it may or may not have been published"},
     {kMachineFull, kShard, Ran::kNo, Remedy::kRoom,

@@ -156,3 +156,22 @@ def test_a_backup_holds_no_message_and_a_restore_disturbs_no_subscriber(make_clu
         cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
         assert client.call("PUBLISH", CHANNEL, 2) == 1 and texts(subscriber, 2) == ["1", "2"]
         assert client.call("GET", "key") == "1"
+
+
+def test_a_dead_hub_refuses_plain_messages_and_lets_few_others_wait_for_its_return(make_cluster):
+    cluster = make_cluster(replicas=0)
+    hub, origin, key = cluster.primary(0), cluster.primary(1), cluster.key(1)
+    channel, healthy = cluster.channel(hub=0), cluster.channel(hub=2)
+    gateway = cluster.add_gateway(hold_time=1)
+    with cluster.primary(2).connect() as subscriber, origin.connect() as client:
+        assert subscriber.call("SUBSCRIBE", channel)
+        hub.kill()
+        wait_until(lambda: all("fail" in n.call("CLUSTER", "NODES") for n in cluster.awake()), "the news")
+        for server in origin, gateway:
+            assert server.call("PUBLISH", channel, "refused").code == "TRYAGAIN"
+            assert server.call("PUBLISH", healthy, "unharmed") == 0
+        script = "redis.call('PUBLISH', ARGV[1], ARGV[2]) return redis.call('INCR', KEYS[1])"
+        *kept, refused = (client.call("EVAL", script, 1, key, channel, "x" * 1_000_000) for _ in range(6))
+        assert (kept, refused.code, client.call("GET", key)) == ([1, 2, 3, 4, 5], "TRYAGAIN", "5")
+        hub.start()
+        assert [len(text) for text in texts(subscriber, 5)] == [1_000_000] * 5

@@ -13,9 +13,10 @@ namespace {
 using commands::Message;
 using messaging::Lane;
 
-// Of the messages that wait at this node for one hub. Two of the largest requests fit.
-constexpr std::size_t kMostBytesWaiting = 2 * commands::kMaxPublishedBytes;
-// Longer than a hub's failover. A gateway's client that has changed shard waits this long, once.
+// Of the messages that wait at this node for one hub: while that takes them, and once it has stalled.
+constexpr std::size_t kMostBytesWaiting = commands::kMaxPublishedBytes + (8 << 20);
+constexpr std::size_t kMostBytesStalled = 4 << 20;
+// Longer than a hub's failover. It then counts as stalled, and a gateway's client that has changed shard goes on.
 constexpr Duration kWaitForHubsTaking = 1s;
 
 bool is_classic(const Message& message) { return message.reach == Message::Reach::kCluster; }
@@ -60,6 +61,7 @@ void Messenger::follow_map(Instant now) {
     if (shard->state == cluster::Routing::Shard::State::kDown && !routing.isolated && !routing.too_few_voters)
       map.down |= 1 << lane;
   }
+  down_ = risen_ && !routing.shards.empty() ? map.down : 0;
   exchange_.follow_map(map, now);
 }
 
@@ -114,8 +116,15 @@ bool Messenger::uses_exchange() const {
   return risen_ || (!parts_.service.router.routing().cluster && !parts_.settings.join.empty());
 }
 
-bool Messenger::is_backed_up(std::string_view channel) const {
-  return exchange_.bytes_waiting(messaging::lane_of(channel)) > kMostBytesWaiting;
+// A write need not fail with another shard, so its messages are kept while they are few. A gateway's PUBLISH is kept
+// too, but only for as long as a direct one would wait.
+bool Messenger::is_backed_up(std::string_view channel, commands::Publishing publishing) const {
+  const Lane lane = messaging::lane_of(channel);
+  const messaging::Publisher& publisher = exchange_.publisher(lane);
+  const Duration stalled = messaging::has_lane(down_, lane) ? Duration::max() : publisher.stalled_for(os::now());
+  if (publisher.bytes() > (stalled > kWaitForHubsTaking ? kMostBytesStalled : kMostBytesWaiting)) return true;
+  return publishing == commands::Publishing::kForGateway ? stalled > messaging::Publisher::kPatience
+                                                         : publishing == commands::Publishing::kDirect && stalled == Duration::max();
 }
 
 // That of the request's last entry, so that its messages move with its keys or its stored reply.

@@ -33,7 +33,7 @@ class Messenger final : messaging::Host, LinkUser {
   bool flushed();
 
   // These follow commands::Host.
-  bool is_backed_up(std::string_view channel) const;
+  bool is_backed_up(std::string_view channel, commands::Publishing publishing) const;
   std::string_view route(std::span<commands::Message> messages, std::string_view entries);
   bool pass_to_hub(const commands::Message& message, bool may_leave);
   void interest(std::string_view name, bool pattern, std::size_t subscribers);
@@ -79,6 +79,7 @@ class Messenger final : messaging::Host, LinkUser {
   Epoch led_;            // In which this node leads its shard, as the Exchange has been told.
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
+  commands::Lanes down_ = 0;  // Those whose hubs' shards are known to be down.
   bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
 };
 
