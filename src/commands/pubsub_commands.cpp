@@ -56,7 +56,8 @@ void publish(Call& call) {
     return call.fail(parts.stop_error);
   }
   const Publishing publishing = parts.current.in_script || call.session.in_multi ? Publishing::kInside
-                                : call.session.gateway ? Publishing::kForGateway : Publishing::kDirect;
+                                : call.session.gateway                           ? Publishing::kForGateway
+                                                                                 : Publishing::kDirect;
   if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1], publishing)) {
     parts.stop(std::string(text_of(resp::Reason::kHubBackedUp)));
     return call.fail(parts.stop_error);

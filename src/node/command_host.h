@@ -41,7 +41,9 @@ class CommandHost final : public FamilyHost {
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
   void guard_message(commands::Session& subscriber) override;
-  bool is_backed_up(std::string_view channel, commands::Publishing publishing) override { return parts_.messenger.is_backed_up(channel, publishing); }
+  bool is_backed_up(std::string_view channel, commands::Publishing publishing) override {
+    return parts_.messenger.is_backed_up(channel, publishing);
+  }
   std::string_view route(std::span<commands::Message> messages, std::string_view entries) override {
     return parts_.messenger.route(messages, entries);
   }

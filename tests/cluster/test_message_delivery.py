@@ -175,3 +175,19 @@ def test_a_dead_hub_refuses_plain_messages_and_lets_few_others_wait_for_its_retu
         assert (kept, refused.code, client.call("GET", key)) == ([1, 2, 3, 4, 5], "TRYAGAIN", "5")
         hub.start()
         assert [len(text) for text in texts(subscriber, 5)] == [1_000_000] * 5
+
+
+def test_a_recovery_that_gives_up_a_kept_message_closes_its_subscribers(network, make_cluster):
+    cluster = make_cluster(replicas=0, spares=1)
+    hub, origin = cluster.primary(0), cluster.primary(1)
+    with cluster.primary(2).connect() as subscriber, origin.connect() as client:
+        assert subscriber.call("SUBSCRIBE", CHANNEL)
+        publish_with(client, cluster.key(1), CHANNEL, 0)
+        assert texts(subscriber, 1) == ["0"]
+        drop_packets(*(f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(origin)))
+        publish_with(client, cluster.key(1), CHANNEL, "given up")
+        origin.kill()
+        wait_until(lambda: cluster.shard(1)["state"] == "down", "the shard to be down")
+        cluster.run("recover", cluster.address, "--shard", 1, "--yes", *cluster.gone())
+        with pytest.raises(ConnectionError):
+            subscriber.read()

@@ -190,7 +190,10 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
     }
   };
   const bool arrived = std::ranges::any_of(kept, is_needed_and_whole);
-  if (!complete || !arrived) {
+  const auto is_joining = [&](const auto& placed) {
+    return !is_whole(placed) && (placed.second.confirmed || now < placed.first->heard_at() + kKeepUnusedFeed);
+  };
+  if (!complete || !arrived || (std::ranges::any_of(kept, is_joining) && !is_short_of_links())) {
     keep([&](const auto& old) {
       return is_whole(old) && std::ranges::binary_search(map_.nodes(), old.first->node());
     });

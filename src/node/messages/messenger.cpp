@@ -16,7 +16,8 @@ using messaging::Lane;
 // Of the messages that wait at this node for one hub: while that takes them, and once it has stalled.
 constexpr std::size_t kMostBytesWaiting = commands::kMaxPublishedBytes + (8 << 20);
 constexpr std::size_t kMostBytesStalled = 4 << 20;
-// Longer than a hub's failover. It then counts as stalled, and a gateway's client that has changed shard goes on.
+// Longer than a hub's failover. It then counts as stalled, and a gateway's client that has changed shard goes
+// on.
 constexpr Duration kWaitForHubsTaking = 1s;
 
 bool is_classic(const Message& message) { return message.reach == Message::Reach::kCluster; }
@@ -38,6 +39,13 @@ void Messenger::update(const cluster::Routing& routing) {
   if (routing.cluster && routing.level >= kThirdProtocolLevel) rise(now);
   if (routing.cluster && !risen_) second_level_.update(routing);
   follow_map(now);
+  // A recovery may give up a lane's log, or the messages that the shard kept for any lane.
+  bool recovered = false;
+  for (const cluster::Routing::Shard& shard : routing.shards) {
+    Tenure& known = recoveries_.try_emplace(shard.id, shard.recovery).first->second;
+    recovered |= std::exchange(known, shard.recovery) < shard.recovery;
+  }
+  if (recovered) parts_.executor.miss_all();
 }
 
 void Messenger::rise(Instant now) {
@@ -116,15 +124,17 @@ bool Messenger::uses_exchange() const {
   return risen_ || (!parts_.service.router.routing().cluster && !parts_.settings.join.empty());
 }
 
-// A write need not fail with another shard, so its messages are kept while they are few. A gateway's PUBLISH is kept
-// too, but only for as long as a direct one would wait.
+// A write need not fail with another shard, so its messages are kept while they are few. A gateway's PUBLISH
+// is kept too, but only for as long as a direct one would wait.
 bool Messenger::is_backed_up(std::string_view channel, commands::Publishing publishing) const {
   const Lane lane = messaging::lane_of(channel);
   const messaging::Publisher& publisher = exchange_.publisher(lane);
-  const Duration stalled = messaging::has_lane(down_, lane) ? Duration::max() : publisher.stalled_for(os::now());
+  const Duration stalled =
+      messaging::has_lane(down_, lane) ? Duration::max() : publisher.stalled_for(os::now());
   if (publisher.bytes() > (stalled > kWaitForHubsTaking ? kMostBytesStalled : kMostBytesWaiting)) return true;
-  return publishing == commands::Publishing::kForGateway ? stalled > messaging::Publisher::kPatience
-                                                         : publishing == commands::Publishing::kDirect && stalled == Duration::max();
+  return publishing == commands::Publishing::kForGateway
+             ? stalled > messaging::Publisher::kPatience
+             : publishing == commands::Publishing::kDirect && stalled == Duration::max();
 }
 
 // That of the request's last entry, so that its messages move with its keys or its stored reply.

@@ -79,7 +79,8 @@ class Messenger final : messaging::Host, LinkUser {
   Epoch led_;            // In which this node leads its shard, as the Exchange has been told.
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
-  commands::Lanes down_ = 0;  // Those whose hubs' shards are known to be down.
+  std::map<ShardId, Tenure> recoveries_;  // The latest of each shard.
+  commands::Lanes down_ = 0;              // Those whose hubs' shards are known to be down.
   bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
 };
 

@@ -14,6 +14,9 @@ Result run_seed(std::uint64_t seed, Detail detail) {
 
 TEST(Gateways, KeepEveryRule) { expect_every_rule_kept(run_seed, 400); }
 
+// A subscription moves to another shard, whose primary fails before the new spare link is whole.
+TEST(Gateways, KeepOldLinksUntilTheSpareIsWhole) { EXPECT_FALSE(run_seed(2167, Detail::kSilent).violation); }
+
 TEST(Gateways, ReplayExactly) { expect_exact_replay(run_seed); }
 
 class GatewayRule : public ::testing::TestWithParam<std::string> {};
