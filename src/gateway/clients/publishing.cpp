@@ -65,7 +65,7 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
     return await_delivery(*this, route);
   fail(client.unaware_of_doubt
            ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
-           : "TRYAGAIN An earlier write of this connection was refused, so nothing was published");
+           : text_of(resp::Reason::kBehindRefusedWrite));
   return false;
 }
 

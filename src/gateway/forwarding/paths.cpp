@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/testing.h"
+#include "resp/errors.h"
 
 namespace quorate::gateway {
 namespace {
@@ -34,7 +35,7 @@ Paths::Scout::~Scout() {
 
 // A node with no room for this connection has none for a new link.
 std::size_t Paths::Scout::on_input(std::string_view bytes) {
-  if (!bytes.starts_with("-ERR")) paths_.answered_.insert(node_);
+  if (!is_kind_of(resp::reason_of(bytes), resp::Reason::kError)) paths_.answered_.insert(node_);
   return bytes.size();
 }
 
