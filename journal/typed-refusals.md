@@ -40,4 +40,7 @@ Logic asks for flags, of which there are now 64 bits. Key events differ by comma
 The first row lacks the check for migrations, which came in at the same time. Of the 25 more instructions for a `SET` in one pair of runs, 10 were in the dispatcher and the checks.
 Another 20 were in `Store::put`, where the compiler had stopped inlining a call, and which this change does not touch.
 
+Later, `stake_of` got an inline path for requests that the gate vouches for. By itself that took a `GET` from 2,556 to 2,522 and a `SET` from 3,568 to 3,541, on a tree that had other changes by then.
+For a `SET`, `run` and all that it calls to decide then took 218 instructions, as it had before the list. That leaves out the shard's own gate.
+
 A wrong guess: that the compiler would inline each check, since each has one caller. It left the three longest as calls, and each call paid for saving registers.

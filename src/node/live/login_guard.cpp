@@ -15,9 +15,8 @@ bool has_revocable_login(const Session& session) {
   return session.authenticated && (session.password != 0 || session.user->name != kDefaultUser);
 }
 
-LoginStake stake_of(const Session& session, const Prepared& request, bool gated) {
+LoginStake unguarded_stake_of(const Session& session, const Prepared& request) {
   using enum LoginStake;
-  if (request.command == nullptr) return kNone;
   const Command& command = *request.command;
   if (command.has(kNoAuth)) {
     const bool greets = command.has(kGreets) && request.args.size() >= kShortestHelloWithLogin;
@@ -25,7 +24,6 @@ LoginStake stake_of(const Session& session, const Prepared& request, bool gated)
   }
   if (!has_revocable_login(session)) return kNone;
   if (command.group == Group::kPubSub) return command.has(kUnsubscribes) ? kNone : kSecrecy;
-  if (gated) return kNone;
   if (command.has(kOnReplicas) && command.has(kRead)) return kSecrecy;
   if (!command.has(kAdmin | kDangerous)) return kNone;
   if (command.has(kConfidential)) return kSecrecy;

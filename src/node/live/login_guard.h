@@ -21,7 +21,16 @@ enum class LoginVerdict { kRun, kWait, kRefuse };
 // Where anyone may come in, there is no login to revoke.
 bool has_revocable_login(const commands::Session& session);
 
+// For a request that no primary's gate vouches for.
+LoginStake unguarded_stake_of(const commands::Session& session, const commands::Prepared& request);
+
 // `gated`: a primary must confirm its reply.
-LoginStake stake_of(const commands::Session& session, const commands::Prepared& request, bool gated);
+inline LoginStake stake_of(const commands::Session& session, const commands::Prepared& request, bool gated) {
+  const commands::Command* const command = request.command;
+  if (command == nullptr ||
+      (gated && !command->has(commands::kNoAuth) && command->group != commands::Group::kPubSub))
+    return LoginStake::kNone;
+  return unguarded_stake_of(session, request);
+}
 
 }  // namespace quorate::node
