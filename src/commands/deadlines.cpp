@@ -1,5 +1,7 @@
 #include "commands/deadlines.h"
 
+#include "commands/unknown_time.h"
+
 #include <algorithm>
 
 namespace quorate::commands {
@@ -46,6 +48,7 @@ std::optional<UnixMillis> read_deadline(const Call& call, std::size_t index, Tim
     call.fail("ERR invalid expire time in '" + std::string(call.command.name) + "' command");
     return std::nullopt;
   }
+  if (deadline != kNoDeadline) require_time(call);
   return deadline;
 }
 

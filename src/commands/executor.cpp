@@ -8,6 +8,7 @@
 #include "commands/once.h"
 #include "commands/parts.h"
 #include "commands/tagged.h"
+#include "commands/unknown_time.h"
 
 namespace quorate::commands {
 namespace {
@@ -116,6 +117,8 @@ void Parts::run(Call& call) {
   }
   if (!db.undoable() && (call.command.has(kUndoable) || may_be_too_large(call))) begin_undo(call);
   try {
+    if (!knows_time) [[unlikely]]
+      require_time_for_keys(call);
     // A wait that has run out has had nothing to take, whatever its keys hold by now.
     const bool timed_out = call.session.blocked && call.session.blocked->end == Blocked::End::kTimeout;
     timed_out ? call.reply.null_array() : call.command.handler(call);

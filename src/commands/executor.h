@@ -125,7 +125,7 @@ class Executor {
   void close(Session& session);
 
   // Call it after reading from clients and before running what was read.
-  void set_time(Instant now, std::int64_t unix_micros);
+  void set_time(Instant now, std::int64_t unix_micros, bool known = true);  // See unknown_time.h.
   // Call it whenever either changes, with no tenure and no slots unless this node leads. For slots that left,
   // or all of them if the tenure changed, it fails watches, wakes blocked clients (whom the gate then
   // redirects) and ends shard subscriptions. It tells the keyspace too.

@@ -90,9 +90,10 @@ void Executor::close(Session& session) {
   parts_->waiters.end_offer(session);
 }
 
-void Executor::set_time(Instant now, std::int64_t unix_micros) {
+void Executor::set_time(Instant now, std::int64_t unix_micros, bool known) {
   Parts& parts = *parts_;
   parts.now = now;
+  parts.knows_time = known;
   parts.now_us = unix_micros;
   parts.now_ms = unix_micros / 1000;
   parts.shard_backlog.trim(now);

@@ -8,6 +8,7 @@
 #include "commands/once.h"
 #include "commands/parts.h"
 #include "commands/replay.h"
+#include "commands/unknown_time.h"
 #include "keyspace/strings.h"
 #include "resp/reply.h"
 
@@ -84,6 +85,7 @@ void once(Call& call) {
   const auto ttl_ms =
       call.integer_between(2, 1, INT64_MAX - call.now_ms, "ERR invalid expire time in 'once' command");
   if (!ttl_ms) return;
+  require_time(call);
   Executor::Parts& parts = call.executor.parts();
   const Prepared inner = parts.resolve(call.args.subspan(kInnerAt));
   if (inner.fault != Prepared::Fault::kNone) return call.fail(fault_error(inner));

@@ -117,6 +117,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   Instant now;
   std::int64_t now_us = 0;
   std::int64_t now_ms = 0;
+  bool knows_time = true;
   Tenure tenure;
   Instant questioned_at;  // By a gateway, for a subscriber.
   bool listening = false;

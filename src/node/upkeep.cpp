@@ -32,7 +32,7 @@ void Upkeep::sweep_sessions(Instant now) {
 }
 
 void Upkeep::expire(Instant now) {
-  data_.begin(0, os::cluster_micros() / 1000);
+  data_.begin(0, os::knows_cluster_time() ? os::cluster_micros() / 1000 : 0);  // Nothing is due at zero.
   next_expiry_ = std::max(next_expiry_, now - kMaxExpiryArrears) + data_.expire_step([&](Slot slot) {
     return !imports_.under_way() && replica_.gate(slot, true, now) == Gate::kOpen;
   });

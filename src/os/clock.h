@@ -18,6 +18,13 @@ inline Duration thread_processor_time() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
+// Since the machine booted. It never steps, and unlike now() it counts a suspension.
+inline Duration uptime() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
 // Wall time, for expiry and for people. It can step either way.
 inline std::int64_t unix_micros() {
   return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();

@@ -13,11 +13,18 @@ namespace cluster_time_detail {
 
 inline constexpr std::int64_t kUnknown = INT64_MIN;
 inline std::atomic<std::int64_t> offset_us = kUnknown;
+inline std::atomic<bool> known = true;
 
 }  // namespace cluster_time_detail
 
 // The cluster's time less the monotonic clock, so a step of this machine's wall clock does not move it.
-inline void set_cluster_offset(Duration offset) { cluster_time_detail::offset_us = offset.count(); }
+inline void set_cluster_offset(Duration offset, bool known) {
+  cluster_time_detail::offset_us = offset.count();
+  cluster_time_detail::known = known;
+}
+
+// False while the cluster's time rests on one unchecked clock. Ask before reading the time.
+inline bool knows_cluster_time() { return cluster_time_detail::known.load(std::memory_order_acquire); }
 
 // In microseconds since 1970, on any thread. `now` must have just been read. It can step either way, but only
 // if most hosts' clocks do. A process that is no node gets its machine's clock.

@@ -85,6 +85,7 @@ enum class Reason : std::uint8_t {
   kUnconfirmedMessage,
   kMachineFull,
   kOperatorUnproven,
+  kTimeUnknown,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -239,6 +240,9 @@ inline constexpr RefusalRow kRefusals[] = {
      "Run quorate status or quorate recover with --cluster-secret-file FILE, or run it on this node's "
      "machine "
      "as root or as the node's user"},
+    {kTimeUnknown, kKeys, Ran::kNo, Remedy::kRetry,
+     "TRYAGAIN The command reads or sets a deadline, and this host's clock is unchecked; start another host, "
+     "or see quorate trust-clock"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

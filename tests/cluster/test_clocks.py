@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import Error, wait_until
 
 HOUR = 3600
 HOLD = 1800
@@ -385,3 +385,142 @@ def test_recover_is_not_refused_for_the_clock_of_a_host_that_has_died(with_clock
         lambda: cluster.run("recover", right.address, "--yes", *cluster.gone(), check=False).returncode == 0
     )
     check()
+
+
+def reboot(nodes):
+    """Makes the time that they noted look like that of another boot."""
+    this_boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    for node in nodes:
+        path = node.dir / "time"
+        path.write_text(path.read_text().replace(this_boot, "0" * len(this_boot)))
+
+
+def leave_one_host(with_clocks):
+    """Host a has every shard and most voters, and the other two have failed."""
+    cluster, clocks = with_clocks(shards=3, replicas=0, racks="aaa")
+    last, others = list(cluster.nodes), [cluster.add_node(rack) for rack in "bc"]
+    wait_until(lambda: all(len(node.admin("STATUS")["nodes"]) == 5 for node in cluster.nodes), "the news")
+    check = hold(cluster, "a")
+    assert cluster.call("SET", "{a}plain", "kept") == "OK"
+    cluster.kill(others)
+    wait_until(
+        lambda: all(sum(each["failed"] for each in node.admin("STATUS")["nodes"]) == 2 for node in last)
+    )
+    wait_until(lambda: all((node.dir / "time").exists() for node in last), "the time to be noted")
+    cluster.wait_healthy()
+    return cluster, clocks, last, others, check
+
+
+def is_refused_for_the_time(reply):
+    return isinstance(reply, Error) and reply.code == "TRYAGAIN" and "trust-clock" in reply
+
+
+def test_the_last_host_carries_the_time_through_a_restart_of_all_its_nodes(with_clocks):
+    cluster, clocks, last, _, check = leave_one_host(with_clocks)
+    clocks.set("a", HOUR)
+    for _ in range(2):
+        cluster.kill(last)
+        cluster.start(last)
+        check()
+
+
+@pytest.mark.parametrize("end", ["operator", "host"])
+def test_the_last_host_serves_no_deadline_after_a_reboot(with_clocks, end):
+    cluster, clocks, last, others, check = leave_one_host(with_clocks)
+    cluster.kill(last)
+    reboot(last)
+    clocks.set("a", HOUR)
+    cluster.start(last)
+    assert cluster.call("GET", "{a}plain") == "kept"
+    node, gateway = cluster.primary(cluster.shard_of("{a}")), cluster.add_gateway(hold_time=1)
+    script = "redis.call('SET', KEYS[1], 'half'); return redis.pcall('GET', '{a}key')"
+    for command in [
+        ("GET", "{a}key"),
+        ("DEL", "{a}plain", "{a}fixed"),
+        ("HGET", "{a}fields", "field"),
+        ("SET", "{a}new", 1, "EX", 10),
+        ("EXPIRE", "{a}plain", 10),
+        ("ONCE", "{a}other", 1000, "DEL", "{a}plain"),
+        ("EVAL", script, 1, "{a}plain"),
+        ("SORT", "{a}none", "BY", "{a}*"),
+        ("SCAN", 0),
+        ("KEYS", "*"),
+        ("RANDOMKEY",),
+    ]:
+        assert is_refused_for_the_time(node.call(*command)), command
+    with node.connect() as client:
+        assert is_refused_for_the_time(
+            client.pipeline([("MULTI",), ("DEL", "{a}plain"), ("TTL", "{a}key"), ("EXEC",)])[-1]
+        )
+    assert gateway.call("SET", "{a}key", 2).code == "TRYAGAIN"
+    assert gateway.call("APPEND", "{a}plain", "!") == len("kept!")
+    wait_until(lambda: "trust-clock" in cluster.run("status", node.address, check=False).stdout, "a problem")
+
+    clocks.set("a", 0)
+    assert is_refused_for_the_time(node.call("GET", "{a}key"))
+    if end == "operator":
+        assert cluster.run("trust-clock", last[0].address, input="no\n", check=False).returncode == 1
+        assert is_refused_for_the_time(node.call("GET", "{a}key"))
+        cluster.run("trust-clock", last[0].address, "--yes")
+    else:
+        others[0].start()
+    check()
+    if end == "host":
+        assert "is not FAIL" in cluster.run("trust-clock", node.address, "--yes", check=False).stderr
+
+
+def test_forgetting_the_other_hosts_does_not_vouch_for_the_last_clock(with_clocks):
+    cluster, clocks, last, others, check = leave_one_host(with_clocks)
+    for other in others:
+        cluster.run("forget", last[0].address, other.id)
+    wait_until(lambda: all(len(node.admin("STATUS")["nodes"]) == 3 for node in last), "the news")
+    known = time.time()
+
+    def has_saved_its_map(node):
+        return max(path.stat().st_mtime for path in node.dir.glob("map*")) > known
+
+    def after_a_reboot():
+        cluster.stop(last)
+        reboot(last)
+        cluster.start(last)
+        assert cluster.call("GET", "{a}plain") == "kept"
+        assert len(last[0].admin("STATUS")["nodes"]) == 3
+        return cluster.primary(cluster.shard_of("{a}")).call("GET", "{a}key")
+
+    last[0].restart()  # A new roll, which every voter saves with its map.
+    wait_until(lambda: all(map(has_saved_its_map, last)), "the maps to be saved")
+    clocks.set("a", HOUR)
+    assert is_refused_for_the_time(after_a_reboot())
+    clocks.set("a", 0)
+    cluster.run("trust-clock", last[0].address, "--yes")
+    wait_until(
+        lambda: all((node.dir / "time").read_text().split()[1] == "1" for node in last), "a note of it"
+    )
+    assert after_a_reboot() == "1"  # It now counts as a cluster of one host.
+    check()
+
+
+def test_a_cluster_that_only_ever_had_one_host_follows_its_clock(with_clocks):
+    cluster, _ = with_clocks(racks="aaa")
+    check = hold(cluster, "a")
+    wait_until(lambda: all((node.dir / "time").exists() for node in cluster.nodes), "the time to be noted")
+    cluster.kill()
+    reboot(cluster.nodes)
+    cluster.start()
+    check()
+
+
+def test_a_recovery_on_a_host_with_a_wrong_clock_keeps_the_time(with_clocks):
+    cluster, _ = with_clocks(shards=2, wrong={"rack-1": HOUR})
+    checks = [hold(cluster, name) for name in "ab"]
+    survivors = cluster.rack("rack-1")
+    wait_until(lambda: all(map(time_is_right, survivors)), "the clocks to be compared")
+    cluster.kill([node for node in cluster.nodes if node not in survivors])
+    command = "recover", survivors[0].address, "--yes", *cluster.gone()
+    wait_until(lambda: "The roll is recovered" in cluster.run(*command, check=False).stdout)
+    assert all(map(time_is_right, survivors))
+    for rack in "bbcc":
+        cluster.add_node(rack, start=False).seeds = [survivors[0].address]
+        cluster.nodes[-1].start()
+    for check in checks:
+        check()

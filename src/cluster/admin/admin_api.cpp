@@ -135,13 +135,14 @@ AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json)
     };
   }
 
-  constexpr std::array kClusterVerbs = {"FAILOVER", "DRAIN", "FORGET", "RESHARD", "RECOVER"};
+  constexpr std::array kClusterVerbs = {"FAILOVER", "DRAIN", "FORGET", "RESHARD", "RECOVER", "TRUSTCLOCK"};
   if (std::ranges::find(kClusterVerbs, verb) == kClusterVerbs.end())
     throw Refused(fmt::format("unknown verb '{}'", verb));
   if (!map_.formed()) throw Refused("this node is in no cluster yet");
   if (verb == "FAILOVER") return start_failover();
   if (verb == "DRAIN") return start_drain(request);
   if (verb == "FORGET") return answer(fleet_.forget(request));
+  if (verb == "TRUSTCLOCK") return answer(recovery_.trust_clock(request));
   if (verb == "RESHARD") return start_reshard(request);
   const std::string token = request.value("confirm", "");
   recovery_.begin_call();

@@ -190,6 +190,29 @@ void Recovery::repeat_orders() {
   }
 }
 
+Json Recovery::trust_clock(const Json& request) {
+  const std::string& host = map_.self().host;
+  if (!clock_.wall()) throw Refused("this node has yet to read its clock; ask again");
+  if (label_key(request.value("host", host)) != label_key(host))
+    throw Refused("this node is on another host");
+  for (const NodeEntry& node : map_.nodes()) {
+    if (node.alive() && node.host != host) {
+      throw Refused(fmt::format(
+          "host {} is not FAIL, so the cluster's time comes from several clocks. Set the wrong one "
+          "right or, if the other hosts are lost, see quorate recover",
+          node.host));
+    }
+  }
+  if (request.value("confirm", false)) clock_.trust_wall();
+  const auto time_by = [&](std::optional<Duration> offset) {
+    return offset ? Json((timers_.now() + *offset).time_since_epoch().count()) : Json();
+  };
+  return {{"host", host},
+          {"clock_us", time_by(clock_.wall())},
+          {"cluster_us", time_by(clock_.known() ? clock_.estimate() : std::nullopt)},
+          {"passed_us", clock_.passed_us() ? Json(*clock_.passed_us()) : Json()}};
+}
+
 void Recovery::turn() {
   call_.turn();
   if (timers_.now() < orders_until_ && order_timer_.fire(timers_)) repeat_orders();

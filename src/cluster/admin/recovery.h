@@ -21,7 +21,7 @@ namespace quorate::cluster {
 class Recovery {
  public:
   Recovery(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-           Learner& learner, EventLog& log, const ClusterClock& clock)
+           Learner& learner, EventLog& log, ClusterClock& clock)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -39,6 +39,7 @@ class Recovery {
   // The JSON answer, once the call is over. It acts if `token` is that of the report, and throws if it is
   // another, or if silent nodes that `scope` does not call gone could be a second side (D1).
   std::string conclude(const RecoveryScope& scope, const std::string& token);
+  Json trust_clock(const Json& request);  // The verb TRUSTCLOCK.
   void turn();
 
  private:
@@ -57,7 +58,7 @@ class Recovery {
   Outbox& outbox_;
   Learner& learner_;
   EventLog& log_;
-  const ClusterClock& clock_;
+  ClusterClock& clock_;
   RollCall call_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kEveryone};
   std::vector<RevivalPlan> revivals_;
   NodeId rival_;  // A node with a lower id that has been asked to recover too.

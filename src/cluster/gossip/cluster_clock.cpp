@@ -10,10 +10,16 @@ std::int64_t micros_of(Instant time) { return time.time_since_epoch().count(); }
 }  // namespace
 
 ClusterClock::ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, EventLog& log,
-                           std::optional<std::int64_t> passed_us)
-    : map_(map), timers_(timers), outbox_(outbox), log_(log) {
+                           const SavedTime& saved)
+    : map_(map),
+      timers_(timers),
+      outbox_(outbox),
+      log_(log),
+      passed_us_(saved.passed_us),
+      own_clock_(saved.own_clock) {
   // A clock that is right may be a little behind the cluster's.
-  if (passed_us) passed_ = Duration(*passed_us - micros_of(timers.now())) - kToleratedError;
+  if (saved.passed_us) passed_ = Duration(*saved.passed_us - micros_of(timers.now())) - kToleratedError;
+  if (saved.now_us) carried_ = Duration(*saved.now_us - micros_of(timers.now()));
 }
 
 // If all nodes are on one host, there is no other to compare with, and each counts for itself.
@@ -23,8 +29,18 @@ std::string ClusterClock::clock_of(const NodeEntry& node) const {
 
 void ClusterClock::set_wall(Duration wall) {
   wall_ = wall;
-  if (!estimate_ || !map_.formed()) estimate_ = wall;
+  // A recovery leaves the node with no roll for a moment, and must not cost it the time.
+  if (!estimate_ || !map_.cluster) estimate_ = map_.cluster ? carried_.value_or(wall) : wall;
   if (!clocks_agree(wall, polled_wall_)) poll_soon();
+}
+
+void ClusterClock::trust_wall() {
+  estimate_ = known_ = *wall_;
+  own_clock_ = confirmed_ = checked_ = was_checked_ = true;
+  poll_soon();
+  log_.add({.kind = EventKind::kRecover,
+            .text = "an operator has said that this host's clock is right",
+            .node = map_.id});
 }
 
 std::size_t ClusterClock::count_live_nodes() const {
@@ -73,6 +89,11 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
 }
 
 std::optional<Vitals::Problem> ClusterClock::problem() const {
+  if (!known()) {
+    return Vitals::Problem{"clock",
+                           "has no second clock to check its own by, so it refuses whatever reads or sets a "
+                           "deadline. Start another host, or see quorate trust-clock"};
+  }
   if (trusted() || !answers_late_) return std::nullopt;
   return Vitals::Problem{
       "clock", "will not lead, since it cannot check its clock: other hosts take over 2 s to answer"};
@@ -122,7 +143,7 @@ void ClusterClock::ask(std::size_t count) {
 // With no other host left, a node on this one may still know the time from when there were.
 void ClusterClock::ask_neighbours() {
   unheard_neighbours_.clear();
-  if (confirmed_ || one_host_ || hosts_ == 1 || !unasked_.empty()) return;
+  if (confirmed_ || one_host_ || !unasked_.empty()) return;
   for (const NodeEntry& node : map_.nodes()) {
     if (node.id != map_.id && node.alive() && node.host == map_.self().host &&
         !heard_neighbours_.contains(node.id))
@@ -131,13 +152,27 @@ void ClusterClock::ask_neighbours() {
   outbox_.send(unheard_neighbours_, AskTime{.asked_us = micros_of(timers_.now())});
 }
 
+// The cluster has had other hosts, and none is left to ask.
+void ClusterClock::go_on_alone() {
+  if (confirmed_ || was_checked_) return;
+  if (carried_) {
+    estimate_ = carried_;
+    confirmed_ = checked_ = was_checked_ = true;
+  } else {
+    estimate_ = wall_;
+    guessing_ = true;
+  }
+}
+
 void ClusterClock::begin_poll() {
   struct Host {
     NodeId node;  // One of its live ones, at random.
     unsigned live = 0;
   };
-  one_host_ =
-      std::ranges::all_of(map_.nodes(), [&](const NodeEntry& node) { return node.host == map_.self().host; });
+  const auto is_here = [&](const NodeEntry& node) { return node.host == map_.self().host; };
+  own_clock_ &= std::ranges::all_of(map_.nodes(), is_here);
+  // To forget the other hosts says nothing of this one's clock.
+  one_host_ = own_clock_ || std::ranges::all_of(map_.entries(), is_here);
   std::map<std::string, Host> others;
   for (const NodeEntry& node : map_.nodes()) {
     Host& host = others[clock_of(node)];
@@ -153,11 +188,12 @@ void ClusterClock::begin_poll() {
   unasked_.resize(std::min(unasked_.size(), kMostHosts - 1));
   live_hosts_ = unasked_.size() + 1;
   live_nodes_ = count_live_nodes();
-  hosts_ = std::min(others.size() + 1, kMostHosts);
+  hosts_ = std::clamp<std::size_t>(others.size() + 1, one_host_ ? 1 : 2, kMostHosts);
   disputed_ &= !readings_.empty();
   // A recovery of the roll gives up the hosts that did not answer, and with them their clocks.
   if (std::exchange(cluster_, map_.cluster) != map_.cluster) noted_dispute_ = false;
-  no_one_to_ask_ = one_host_ || (unasked_.empty() && !noted_dispute_) || hosts_ == 1;
+  no_one_to_ask_ = one_host_ || (unasked_.empty() && !noted_dispute_);
+  if (no_one_to_ask_ && !one_host_) go_on_alone();
   ask_neighbours();
   readings_.clear();
   known_ = *estimate_;

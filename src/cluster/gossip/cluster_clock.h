@@ -12,30 +12,35 @@
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
+#include "cluster/state/saved_time.h"
 #include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class ClusterClock {
  public:
-  // `passed_us` is the last time that an earlier run knew the cluster to have reached.
-  ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, EventLog& log,
-               std::optional<std::int64_t> passed_us);
+  ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, EventLog& log, const SavedTime& saved);
 
   // It asks and answers nothing until it has been told the machine's clock.
   void set_wall(Duration wall);
   void on(const Sender& from, const AskTime& question);
   void on(const Sender& from, const TellTime& answer);
   void turn();
+  // An operator says that this machine's clock is right. Only while no other host is alive.
+  void trust_wall();
 
   std::optional<Duration> estimate() const { return estimate_; }
-  bool confirmed() const {
-    return confirmed_;
-  }  // Half of the hosts, or a peer, have vouched for it, in this run.
+  std::optional<Duration> wall() const { return wall_; }
+  std::optional<std::int64_t> passed_us() const { return passed_us_; }
+  // Half of the hosts, a peer, an earlier run in this boot or an operator has vouched for it.
+  bool confirmed() const { return confirmed_; }
+  // False once the node may lead by one clock that nothing has checked, until something does.
+  bool known() const { return !guessing_ || confirmed_ || was_checked_; }
+  bool is_own() const { return own_clock_; }  // See SavedTime::own_clock.
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
   bool trusted() const { return !wall_ || checked_ || (no_one_to_ask_ && unheard_neighbours_.empty()); }
   bool disputed() const { return !trusted() && disputed_; }  // By the hosts that answer now.
-  std::optional<Vitals::Problem> problem() const;            // Its answers come too late to be of use.
+  std::optional<Vitals::Problem> problem() const;            // It is not known, or answers come too late.
 
  private:
   static constexpr Duration kShortestWait = 100ms;
@@ -52,6 +57,7 @@ class ClusterClock {
   void begin_poll();
   void ask(std::size_t count);
   void ask_neighbours();
+  void go_on_alone();
   void weigh();
 
   const LocalMap& map_;
@@ -59,9 +65,13 @@ class ClusterClock {
   Outbox& outbox_;
   EventLog& log_;
   Random random_{map_.run.value};
+  std::optional<std::int64_t> passed_us_;
   std::optional<Duration> passed_;
+  std::optional<Duration> carried_;  // From an earlier run, by the machine's uptime.
   std::optional<Duration> wall_;
   std::optional<Duration> estimate_;
+  bool own_clock_ = false;
+  bool guessing_ = false;
   bool confirmed_ = false;
   bool checked_ = false;
   bool was_checked_ = false;

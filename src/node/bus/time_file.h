@@ -1,15 +1,16 @@
-// The file in which a node notes how far the cluster's time has got. After a restart that tells which of two
-// clocks that disagree is behind. It is a hint, so it is not synced, and may be missing or unreadable.
+// The file in which a node notes the cluster's time, with the machine's boot id and uptime. A restart in the
+// same boot then knows the time, and one after a reboot knows a time that has passed. The file is not synced,
+// so it may be missing or unreadable.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
+#include "cluster/state/saved_time.h"
 #include "node/folder.h"
 
 namespace quorate::node {
 
-std::optional<std::int64_t> load_passed_time(const Folder& folder);
-void save_passed_time(const Folder& folder, std::int64_t unix_us);
+cluster::SavedTime load_time(const Folder& folder);
+void save_time(const Folder& folder, bool own_clock);
 
 }  // namespace quorate::node

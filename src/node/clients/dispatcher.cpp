@@ -43,7 +43,8 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
 void Dispatcher::read_clocks() {
   now_ = os::now();
   turn_ends_at_ = std::min(turn_ends_at_, now_ + kTimePerTurn);
-  executor_.set_time(now_, os::cluster_micros(now_));
+  const bool known = os::knows_cluster_time();
+  executor_.set_time(now_, os::cluster_micros(now_), known);
 }
 
 // It builds the result in its place: copying one that has just been written stalls the processor.

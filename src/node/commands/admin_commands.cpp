@@ -79,6 +79,8 @@ constexpr Command kAdminCommands[] = {
     {"quorate|leave", -2, kChanges, kAdminGroup, kNoKeys, verb, "", "Hands over before a stop."},
     {"quorate|drain", -2, kChanges, kAdminGroup, kNoKeys, verb, "json",
      "Moves work off a node, host or rack."},
+    {"quorate|trustclock", -2, kChanges, kAdminGroup, kNoKeys, verb, "[json]",
+     "Takes the time from the clock of the last host."},
     {"quorate|forget", -2, kChanges, kAdminGroup, kNoKeys, verb, "json", "Removes a dead node."},
     {"quorate|recover", -2, kChanges, kAdminGroup, kNoKeys, verb, "[json]",
      "Accepts a loss, to revive a dead shard or a lost roll."},

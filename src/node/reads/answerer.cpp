@@ -30,7 +30,8 @@ Answerer::Answerer(net::Loop& loop, Links& links, replication::ShardCopy& replic
 
 std::size_t Answerer::receive(LinkId link, std::string_view bytes, Instant now) {
   Replica& replica = replicas_.try_emplace(link, links_, link).first->second;
-  executor_.set_time(now, os::cluster_micros());
+  const bool known = os::knows_cluster_time();
+  executor_.set_time(now, os::cluster_micros(), known);
   std::string_view rest = bytes;
   while (const auto frame = take_frame<Request>(rest)) {
     if (!frame->head) {
