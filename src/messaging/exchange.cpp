@@ -20,6 +20,7 @@ Exchange::Exchange(Host& host, const Ledger& ledger, std::uint64_t seed, HubLimi
 }
 
 void Exchange::follow_map(const Map& map, Instant now) {
+  down_ = map.down;
   restart(wires_.follow_map(map.self, map.hubs), false, now);
   for (Lane lane = 0; lane < kLanes; ++lane) listeners_[lane].set_hub_down(has_lane(map.down, lane));
 }
@@ -130,6 +131,22 @@ void Exchange::publish(std::string_view channel, std::string_view text, Turn tur
   stirred_ = true;
   publishers_[lane_of(channel)].add(mark(), {{}, Post::Kind::kPlain, channel, text, turn}, ticket, made_at,
                                     now);
+}
+
+Duration Exchange::stalled_for(Lane lane, Instant now) const {
+  return has_lane(down_, lane) && wires_.has_hub(lane) ? Duration::max() : publishers_[lane].stalled_for(now);
+}
+
+bool Exchange::is_full(Lane lane, Instant now) const {
+  const bool stalled = stalled_for(lane, now) > limits_.stalls_after;
+  return publishers_[lane].bytes() > (stalled ? limits_.stalled_bytes : limits_.waiting_bytes);
+}
+
+Ledger::Arrival Exchange::keep(Slot slot, std::string_view channel, std::string_view text, Turn turn,
+                               Instant now) {
+  const Lane lane = lane_of(channel);
+  return is_full(lane, now) ? outbox_.give_up(slot, channel, publishers_[lane].notices_offered())
+                            : outbox_.keep(slot, channel, text, turn);
 }
 
 void Exchange::release_kept(Ledger::Arrival through, Instant made_at, Instant now) {

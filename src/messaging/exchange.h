@@ -47,9 +47,9 @@ class Exchange {
                Instant now);
   // For a message that a write has published. See Outbox. Its client's earlier tickets must have been
   // settled, since an heir could send this message before those.
-  Ledger::Arrival keep(Slot slot, std::string_view channel, std::string_view text, Turn turn) {
-    return outbox_.keep(slot, channel, text, turn);
-  }
+  // A write never fails for its hub's sake, so if the lane is full its message is given up for a notice of
+  // loss.
+  Ledger::Arrival keep(Slot slot, std::string_view channel, std::string_view text, Turn turn, Instant now);
   void release_kept(Ledger::Arrival through, Instant made_at, Instant now);
   void doubt_kept();
   // Closes all of these lanes' subscribers, on every node.
@@ -57,7 +57,9 @@ class Exchange {
   // A name now has this many subscribers here. Returns how often the ticket will be settled.
   std::size_t want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket);
 
-  const Publisher& publisher(Lane lane) const { return publishers_[lane]; }
+  // For how long this node's messages have waited for the lane's hub in vain. Duration::max() if it is down.
+  Duration stalled_for(Lane lane, Instant now) const;
+  bool is_full(Lane lane, Instant now) const;
   // Whether any message would end with this node, since no shard keeps it.
   bool has_own_messages() const { return std::ranges::any_of(publishers_, &Publisher::has_own_messages); }
   // A mark that lies after all that has been published or asked so far.
@@ -84,6 +86,7 @@ class Exchange {
   Serial serials_ = 0;
   Instant now_;
   Tenure tenure_;
+  LaneSet down_ = 0;
   Outbox outbox_;
   std::vector<Publisher> publishers_;
   std::vector<Listener> listeners_;

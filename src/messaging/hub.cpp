@@ -179,9 +179,8 @@ void Hub::forward(std::uint64_t number, std::optional<LinkId> only, Instant now)
   const auto add = [&](LinkId link, std::size_t /*subscribers*/) {
     if (only.value_or(link) == link && sessions_.at(link).started) receivers.push_back(link);
   };
-  if (post.kind != Post::Kind::kLoss) audience_.for_each(post.channel, add);
-  if (post.kind == Post::Kind::kLoss)
-    std::ranges::for_each(sessions_, [&](auto& each) { add(each.first, 0); });
+  if (!post.is_loss()) audience_.for_each(post.channel, add);
+  if (post.is_loss()) std::ranges::for_each(sessions_, [&](auto& each) { add(each.first, 0); });
   if (receivers.empty()) return;
   std::ranges::sort(receivers);
   receivers.erase(std::unique(receivers.begin(), receivers.end()), receivers.end());

@@ -14,6 +14,10 @@ struct HubLimits {
   Duration keep_for = 10s;
   std::size_t log_bytes = 8 << 20;
   std::size_t unsent_bytes = 96 << 20;  // On a listener's link. One request's messages fit.
+  // Of the messages that wait at one node for the hub: while that takes them, and once it has stalled.
+  std::size_t waiting_bytes = 72 << 20;
+  std::size_t stalled_bytes = 4 << 20;
+  Duration stalls_after = 1s;
 };
 
 class Hub {

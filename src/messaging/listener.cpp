@@ -66,8 +66,7 @@ void Listener::take(const frame::Noted& noted, Instant now) {
 void Listener::take(const frame::Delivery& delivery, Instant now) {
   if (!hear(now) || !detector_->advance(delivery.place)) return;
   const std::optional<Post> post = decoded<Post>(delivery.post);
-  if (!post || post->kind == Post::Kind::kLoss)
-    return QUORATE_BROKEN("P4_loss") ? void() : close_subscribers();
+  if (!post || post->is_loss()) return QUORATE_BROKEN("P4_loss") ? void() : close_subscribers();
   last_made_at_ = std::max(last_made_at_, now - Duration(delivery.age_micros));
   host_.deliver(*post, delivery.place, last_made_at_);
 }

@@ -10,6 +10,7 @@ constexpr Duration kForgetEvery = 100ms;
 
 // A tenure has origins of its own, since the last one may have used numbers that this copy never got.
 void Outbox::lead(Tenure tenure, const SlotSet& slots) {
+  notices_ = {};
   const bool fresh = std::exchange(tenure_, tenure) != tenure;
   if (fresh) std::ranges::generate(last_ids_, [&] { return PostId{random_.nonzero(), 0}; });
   const bool gains = !(slots - std::exchange(slots_, slots)).empty();
@@ -19,11 +20,24 @@ void Outbox::lead(Tenure tenure, const SlotSet& slots) {
 }
 
 Ledger::Arrival Outbox::keep(Slot slot, std::string_view channel, std::string_view text, Turn turn) {
-  const Lane lane = lane_of(channel);
-  PostId& id = last_ids_[lane];
-  const PostId follows = id.number++ == 0 ? last_untaken_[lane] : PostId();
-  const std::string post = encoded(Post{id, Post::Kind::kKept, channel, text, turn, follows});
-  host_.write(slot, change::Keep{post});
+  notices_[lane_of(channel)].reset();
+  return write(slot, {{}, Post::Kind::kKept, channel, text, turn});
+}
+
+Ledger::Arrival Outbox::give_up(Slot slot, std::string_view channel, std::uint64_t notices_offered) {
+  QUORATE_PROBE("kept_message_given_up");
+  if (QUORATE_BROKEN("P3_notice")) return ledger_.last_arrival();
+  std::optional<Notice>& notice = notices_[lane_of(channel)];
+  if (!notice || notice->notices_offered != notices_offered || !host_.is_open(notice->slot, false))
+    notice = {write(slot, {{}, Post::Kind::kKeptLoss, channel}), slot, notices_offered};
+  return notice->arrival;
+}
+
+Ledger::Arrival Outbox::write(Slot slot, Post post) {
+  const Lane lane = lane_of(post.channel);
+  if (last_ids_[lane].number++ == 0) post.follows = last_untaken_[lane];
+  post.id = last_ids_[lane];
+  host_.write(slot, change::Keep{encoded(post)});
   if (QUORATE_BROKEN("P3_commit")) release(ledger_.last_arrival(), kNever, kNever);
   return ledger_.last_arrival();
 }

@@ -21,6 +21,9 @@ class Outbox {
   void lead(Tenure tenure, const SlotSet& slots);
   // It is part of the write that is running. release() or doubt() must follow.
   Ledger::Arrival keep(Slot slot, std::string_view channel, std::string_view text, Turn turn);
+  // The same for a message that there is no room for. A notice of loss is kept instead, and serves for all
+  // such messages until it may have reached a hub: when `notices_offered` has changed, or its slot is moving.
+  Ledger::Arrival give_up(Slot slot, std::string_view channel, std::uint64_t notices_offered);
   // That message is committed, and so are all before it.
   void release(Ledger::Arrival through, Instant made_at, Instant now);
   // Some messages may or may not be committed, so a round of its own has to show that.
@@ -30,6 +33,13 @@ class Outbox {
   Instant tick(Instant now);
 
  private:
+  struct Notice {
+    Ledger::Arrival arrival;
+    Slot slot;
+    std::uint64_t notices_offered;
+  };
+
+  Ledger::Arrival write(Slot slot, Post post);
   Instant forget_taken(Instant now);
 
   Host& host_;
@@ -41,7 +51,8 @@ class Outbox {
   Tenure tenure_;
   SlotSet slots_;
   std::array<PostId, kLanes> last_ids_{};
-  std::array<PostId, kLanes> last_untaken_{};  // Of this node's own messages that are committed.
+  std::array<PostId, kLanes> last_untaken_{};          // Of this node's own messages that are committed.
+  std::array<std::optional<Notice>, kLanes> notices_;  // If that is the last that it has kept in the lane.
   Ledger::Arrival released_ = 0;
   Ledger::Arrival doubted_ = 0;  // Those up to here wait for `round_`.
   Round round_;

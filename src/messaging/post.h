@@ -54,9 +54,10 @@ struct PostId {
 // Queues and logs hold it encoded.
 struct Post {
   enum class Kind : std::uint8_t {
-    kPlain,  // Its client waits for the hub.
-    kKept,   // Its own shard keeps it until the hub has it, and no number of its origin may be skipped.
-    kLoss,   // It stands for messages of any of the lane's channels that will never come.
+    kPlain,     // Its client waits for the hub.
+    kKept,      // Its own shard keeps it until the hub has it, and no number of its origin may be skipped.
+    kLoss,      // It stands for messages of any of the lane's channels that will never come.
+    kKeptLoss,  // The same, for those that a shard had no room to keep. It is kept in their stead.
   };
 
   PostId id;
@@ -68,9 +69,12 @@ struct Post {
   // hub is known to have that. A connection may have outlasted the tenure.
   PostId follows;
 
+  bool is_loss() const { return kind == Kind::kLoss || kind == Kind::kKeptLoss; }
   // The message that a hub must have first. Its number is 0 if there is none.
   PostId predecessor() const {
-    return kind != Kind::kKept ? PostId() : id.number > 1 ? PostId{id.origin, id.number - 1} : follows;
+    return kind != Kind::kKept && kind != Kind::kKeptLoss ? PostId()
+           : id.number > 1                                ? PostId{id.origin, id.number - 1}
+                                                          : follows;
   }
   QUORATE_FIELDS(id, kind, channel, text, turn, follows)
 };

@@ -19,7 +19,8 @@ void Publisher::add(Serial serial, Post post, Ticket ticket, Instant made_at, In
 }
 
 void Publisher::add_kept(Serial serial, std::string post, Instant made_at, Instant now) {
-  push({serial, std::move(post), Post::Kind::kKept, {}, made_at, now});
+  const Post::Kind kind = read_post(post).kind;
+  push({serial, std::move(post), kind, {}, made_at, now});
 }
 
 void Publisher::push(Item item) {
@@ -32,7 +33,7 @@ void Publisher::take(const frame::Taken& taken, Instant now) {
     const Item& item = queue_.front();
     bytes_ -= item.bytes();
     if (sent_ > 0) --sent_, sent_bytes_ -= item.bytes();
-    if (item.kind == Post::Kind::kKept) on_taken_(read_post(item.post).id);
+    if (item.is_kept()) on_taken_(read_post(item.post).id);
     if (item.kind == Post::Kind::kPlain) host_.settle(item.ticket, true);
     backoff_ = {};
     early_since_ = kNever;
@@ -61,6 +62,8 @@ Instant Publisher::tick(Instant now) {
   if (!opened_ && now < backoff_.due()) return std::min(give_up_at_, backoff_.due());
   for (; sent_ < queue_.size() && sent_bytes_ < kMostBytesOffered; ++sent_) {
     const Item& item = queue_[sent_];
+    if (item.kind == Post::Kind::kKeptLoss && sent_ > 0) break;
+    notices_offered_ += item.kind == Post::Kind::kKeptLoss ? 1 : 0;
     const bool first = !std::exchange(opened_, true);
     wires_.send_to_hub(lane_,
                        frame::Offer{item.serial, first, insists_, age_of(item.made_at, now), item.post});

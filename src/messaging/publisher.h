@@ -34,8 +34,10 @@ class Publisher {
   Duration stalled_for(Instant now) const {
     return queue_.empty() ? Duration() : now - std::max(taken_at_, queue_.front().added_at);
   }
+  // How often it has offered a kept notice of loss. It does so only once the hub has all before that.
+  std::uint64_t notices_offered() const { return notices_offered_; }
   bool has_own_messages() const {
-    return std::ranges::any_of(queue_, [](const Item& item) { return item.kind != Post::Kind::kKept; });
+    return std::ranges::any_of(queue_, [](const Item& item) { return !item.is_kept(); });
   }
   // Since when the oldest message has waited, if its serial is no higher than this.
   Instant waiting_since(Serial through) const {
@@ -45,6 +47,7 @@ class Publisher {
  private:
   struct Item {
     std::size_t bytes() const { return sizeof *this + post.size(); }
+    bool is_kept() const { return kind == Post::Kind::kKept || kind == Post::Kind::kKeptLoss; }
 
     Serial serial;
     std::string post;
@@ -69,6 +72,7 @@ class Publisher {
   std::size_t sent_bytes_ = 0;
   bool opened_ = false;
   Instant taken_at_ = Instant::min();
+  std::uint64_t notices_offered_ = 0;
   Backoff backoff_;
   Instant early_since_ = kNever;  // The hub has waited for another shard's messages, and taken none.
   bool insists_ = false;

@@ -115,6 +115,7 @@ def test_a_user_whose_subscribers_have_every_link_gives_way_to_another_up_to_its
     cluster = make_cluster(shards=1, replicas=0, env=ROOT)
     for user in "crowd", "trips":
         define(cluster, folder, user, "on &* +@all")
+    define(cluster, folder, "deaf", "on +ping")
     gateway = cluster.add_gateway(start=False)
     join = ["--port", str(gateway.port), "--join", cluster.address, "--hold-time", "1"]
     gateway.spawn(["prlimit", "--nofile=288", gateway.program, "gateway", *join])  # 48 links for subscribers.
@@ -127,6 +128,7 @@ def test_a_user_whose_subscribers_have_every_link_gives_way_to_another_up_to_its
 
         crowd, answers = zip(*(subscribe("crowd") for _ in range(48)), strict=True)
         assert answers == (["subscribe", "crowd", 1],) * 48 and subscribe("crowd")[1].code == "TRYAGAIN"
+        assert subscribe("deaf")[1].code == "NOPERM" and not any(is_stopped(c, "PING") for c in crowd)
         trips, answers = zip(*(subscribe("trips") for _ in range(3)), strict=True)
         assert answers == (["subscribe", "trips", 1],) * 3 and subscribe("trips")[1].code == "TRYAGAIN"
         assert [is_stopped(client, "PING") for client in crowd] == [True] * 3 + [False] * 45

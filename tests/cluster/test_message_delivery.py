@@ -1,5 +1,6 @@
 """A classic message that has been confirmed is delivered in order, or its subscriber is closed."""
 
+import contextlib
 import time
 
 import pytest
@@ -158,7 +159,9 @@ def test_a_backup_holds_no_message_and_a_restore_disturbs_no_subscriber(make_clu
         assert client.call("GET", "key") == "1"
 
 
-def test_a_dead_hub_refuses_plain_messages_and_lets_few_others_wait_for_its_return(make_cluster):
+@pytest.mark.parametrize("megabytes", [5, 100])
+def test_a_dead_hub_refuses_plain_messages_and_no_write(make_cluster, megabytes):
+    """A few of the writes' messages wait for its return. Beyond those, their subscribers are closed."""
     cluster = make_cluster(replicas=0)
     hub, origin, key = cluster.primary(0), cluster.primary(1), cluster.key(1)
     channel, healthy = cluster.channel(hub=0), cluster.channel(hub=2)
@@ -171,10 +174,14 @@ def test_a_dead_hub_refuses_plain_messages_and_lets_few_others_wait_for_its_retu
             assert server.call("PUBLISH", channel, "refused").code == "TRYAGAIN"
             assert server.call("PUBLISH", healthy, "unharmed") == 0
         script = "redis.call('PUBLISH', ARGV[1], ARGV[2]) return redis.call('INCR', KEYS[1])"
-        *kept, refused = (client.call("EVAL", script, 1, key, channel, "x" * 1_000_000) for _ in range(6))
-        assert (kept, refused.code, client.call("GET", key)) == ([1, 2, 3, 4, 5], "TRYAGAIN", "5")
+        before = origin.heap()
+        for n in range(megabytes):
+            assert client.call("EVAL", script, 1, key, channel, "x" * 1_000_000) == n + 1
+        assert origin.heap() - before < 60_000_000
         hub.start()
         assert [len(text) for text in texts(subscriber, 5)] == [1_000_000] * 5
+        with pytest.raises(ConnectionError) if megabytes > 5 else contextlib.nullcontext():
+            assert hub.call("PUBLISH", channel, "last") == 0 and texts(subscriber, 1) == ["last"]
 
 
 def test_a_recovery_that_gives_up_a_kept_message_closes_its_subscribers(network, make_cluster):

@@ -39,9 +39,7 @@ class Clients {
   // For one whose login was accepted. If it is on trial and cannot be admitted, it is closed after its next
   // reply.
   bool claim_share(Client& client, const Login& login);
-  // For a subscriber that needs a link when none is free. True if another user's subscriber has been closed
-  // for it.
-  bool claim_link(const Client& client);
+  Subscriber::Eviction claim_link(const Client& client);  // As Subscriber::Owner has it.
   void shed(Client& client);
   void close(Client& client);
   void note_subscriber(Client& client) { subscribers_.insert(client.id); }

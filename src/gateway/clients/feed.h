@@ -103,6 +103,7 @@ class Subscriber::Feed final : public Link {
   bool questioned = false;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   bool wanted = true;
+  Eviction eviction;
   std::multiset<Slot> owes_events_of;  // Its node has ceased to serve them, and has not answered since.
 
  private:

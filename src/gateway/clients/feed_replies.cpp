@@ -78,6 +78,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     return retry_soon();
   }
   pause_ = {};
+  if (feed.eviction) std::exchange(feed.eviction, {})();
   Placement& placement = entry->second.feeds[&feed];
   // It has left this node and come back before the first answer, so its backlog would come again.
   if (asked.key.first == ChannelKind::kShard && placement.confirmed && !entry->second.awaited)

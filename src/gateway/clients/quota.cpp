@@ -75,7 +75,7 @@ bool Clients::claim_share(Client& client, const Login& login) {
   return true;
 }
 
-bool Clients::claim_link(const Client& client) {
+Subscriber::Eviction Clients::claim_link(const Client& client) {
   const Dialler& dialler = parts_.dialler;
   const auto use_of_link = [&](std::uint64_t link) -> std::optional<ConnectionQuota::Use> {
     const auto holder = dialler.subscriber_links.find(link);
@@ -84,11 +84,13 @@ bool Clients::claim_link(const Client& client) {
     return clients_.at(holder->second)->doomed ? std::nullopt : use_of(holder->second);
   };
   const std::optional<ConnectionQuota::Use> own = use_of(client.id);
-  if (!own) return false;
+  if (!own) return {};
   const auto link = link_quota_.yield_to(dialler.last_link + 1, own->holder, dialler.subscriber_links,
                                          use_of_link, options_.max_subscriber_links, dialler.host.now());
-  if (link) clients_.at(dialler.subscriber_links.at(*link))->on_subscription_broken();
-  return link.has_value();
+  if (!link) return {};
+  return [this, id = dialler.subscriber_links.at(*link)] {
+    if (subscriber_of(id) != nullptr) clients_.at(id)->on_subscription_broken();
+  };
 }
 
 }  // namespace quorate::gateway

@@ -105,10 +105,10 @@ bool Subscriber::is_short_of_links() const {
 }
 
 // Half of the links are kept for feeds that are needed, and spares give way before those run out.
-bool Subscriber::may_have_link(const Address& node, bool needed) {
+bool Subscriber::may_have_link(const Address& node, bool needed, Eviction& eviction) {
   if (feeds_.contains(node)) return needed || !is_short_of_links();
   return dialler_.subscriber_links.size() < dialler_.options.max_subscriber_links / (needed ? 1 : 2) ||
-         (needed && owner_.claim_link());
+         (needed && (eviction = owner_.claim_link()));
 }
 
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
@@ -128,7 +128,8 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
       due_ = now;
       continue;
     }
-    if (!may_have_link(node, needed)) {
+    Eviction eviction;
+    if (!may_have_link(node, needed, eviction)) {
       dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
       complete &= !needed;
       starved |= needed;
@@ -137,6 +138,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     }
     std::unique_ptr<Feed>& feed = feeds_[node];
     if (!feed) feed = std::make_unique<Feed>(*this, node);
+    if (eviction) feed->eviction = std::move(eviction);
     feed->wanted = true;
     if (!feed->ready()) due_ = std::min(due_, now + kLongestFeedPause);
     if (kept.contains(feed.get())) continue;

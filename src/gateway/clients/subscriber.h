@@ -41,11 +41,15 @@ class Subscriber {
     ~User() = default;
   };
 
+  // Closes another user's subscriber. It waits until a node has accepted the subscription that needs the
+  // link.
+  using Eviction = std::function<void()>;
   // The client whose subscriptions they are.
   struct Owner {
     std::uint64_t id;
-    // When no link is free: closes another user's subscriber, if this one's user is below its share.
-    std::function<bool()> claim_link;
+    // For when no link is free. If it gives an eviction, this one's user is below its share, and may open
+    // one.
+    std::function<Eviction()> claim_link;
   };
 
   Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory, std::shared_ptr<Login> login,
@@ -137,7 +141,7 @@ class Subscriber {
 
   std::vector<Source> sources_of(const Key& key) const;
   bool is_short_of_links() const;
-  bool may_have_link(const Address& node, bool needed);
+  bool may_have_link(const Address& node, bool needed, Eviction& eviction);
   void place(const Key& key, Entry& entry, Instant now);
   void bridge(Entry& entry, Placements& kept, bool complete, Instant now);
   void withdraw(const Key& key, Entry& entry);

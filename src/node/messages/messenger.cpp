@@ -13,11 +13,7 @@ namespace {
 using commands::Message;
 using messaging::Lane;
 
-// Of the messages that wait at this node for one hub: while that takes them, and once it has stalled.
-constexpr std::size_t kMostBytesWaiting = commands::kMaxPublishedBytes + (8 << 20);
-constexpr std::size_t kMostBytesStalled = 4 << 20;
-// Longer than a hub's failover. It then counts as stalled, and a gateway's client that has changed shard goes
-// on.
+// Longer than a hub's failover. A gateway's client that has changed shard waits this long, once.
 constexpr Duration kWaitForHubsTaking = 1s;
 
 bool is_classic(const Message& message) { return message.reach == Message::Reach::kCluster; }
@@ -69,7 +65,6 @@ void Messenger::follow_map(Instant now) {
     if (shard->state == cluster::Routing::Shard::State::kDown && !routing.isolated && !routing.too_few_voters)
       map.down |= 1 << lane;
   }
-  down_ = risen_ && !routing.shards.empty() ? map.down : 0;
   exchange_.follow_map(map, now);
 }
 
@@ -124,17 +119,15 @@ bool Messenger::uses_exchange() const {
   return risen_ || (!parts_.service.router.routing().cluster && !parts_.settings.join.empty());
 }
 
-// A write need not fail with another shard, so its messages are kept while they are few. A gateway's PUBLISH
-// is kept too, but only for as long as a direct one would wait.
+// A script or transaction may write, and is never refused for another shard's sake. A gateway's PUBLISH is
+// kept as theirs are, but only for as long as a direct one would wait.
 bool Messenger::is_backed_up(std::string_view channel, commands::Publishing publishing) const {
+  if (publishing == commands::Publishing::kInside) return false;
   const Lane lane = messaging::lane_of(channel);
-  const messaging::Publisher& publisher = exchange_.publisher(lane);
-  const Duration stalled =
-      messaging::has_lane(down_, lane) ? Duration::max() : publisher.stalled_for(os::now());
-  if (publisher.bytes() > (stalled > kWaitForHubsTaking ? kMostBytesStalled : kMostBytesWaiting)) return true;
-  return publishing == commands::Publishing::kForGateway
-             ? stalled > messaging::Publisher::kPatience
-             : publishing == commands::Publishing::kDirect && stalled == Duration::max();
+  const Instant now = os::now();
+  const Duration stalled = exchange_.stalled_for(lane, now);
+  return exchange_.is_full(lane, now) || stalled == Duration::max() ||
+         (publishing == commands::Publishing::kForGateway && stalled > messaging::Publisher::kPatience);
 }
 
 // That of the request's last entry, so that its messages move with its keys or its stored reply.
@@ -153,7 +146,7 @@ std::string_view Messenger::route(std::span<Message> messages, std::string_view 
   const std::optional<Slot> slot = led_ ? slot_for_messages(entries) : std::nullopt;
   for (Message& message : messages | std::views::filter(is_classic)) {
     if (slot) {
-      message.kept = exchange_.keep(*slot, message.channel, message.text, message.turn);
+      message.kept = exchange_.keep(*slot, message.channel, message.text, message.turn, os::now());
     } else {
       message.ticket = parts_.dispatcher.ticket();
       parts_.dispatcher.await_hubs(1, message.bytes());

@@ -80,7 +80,6 @@ class Messenger final : messaging::Host, LinkUser {
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
   std::map<ShardId, Tenure> recoveries_;  // The latest of each shard.
-  commands::Lanes down_ = 0;              // Those whose hubs' shards are known to be down.
   bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
 };
 

@@ -134,7 +134,8 @@ void Fleet::commit(Shard& shard, std::size_t through) {
     shard.committed.apply(slot, change);
     if (const auto* const append = std::get_if<messaging::change::Append>(&change))
       judge.commit(slot * messaging::kLanes / kSlotCount, messaging::read_post(append->post));
-    if (const auto* const keep = std::get_if<messaging::change::Keep>(&change))
+    const auto* const keep = std::get_if<messaging::change::Keep>(&change);
+    if (keep != nullptr && !messaging::read_post(keep->post).is_loss())
       judge.message(messaging::read_post(keep->post).text).write_committed = true;
   }
 }

@@ -16,7 +16,7 @@ void Judge::confirm(std::size_t index) {
 }
 
 void Judge::commit(Lane lane, const messaging::Post& post) {
-  if (post.kind == messaging::Post::Kind::kLoss) return logs_[lane].push_back(nullptr);
+  if (post.is_loss()) return logs_[lane].push_back(nullptr);
   Message& logged = message(post.text);
   logs_[lane].push_back(&logged);
   logged.logged_at = stage_.now();

@@ -110,7 +110,7 @@ void Node::publish(std::size_t text, const std::string& channel) {
 }
 
 void Node::publish_with_write(std::size_t text, const std::string& channel, Slot slot, Task doubted) {
-  const auto arrival = exchange.keep(slot, channel, std::to_string(text), {});
+  const auto arrival = exchange.keep(slot, channel, std::to_string(text), {}, stage_.now());
   hold(true, [this, text, arrival, doubted = std::move(doubted), made_at = stage_.now()](bool passed) {
     passed ? fleet_.judge.confirm(text) : doubted();
     passed ? exchange.release_kept(arrival, made_at, stage_.now()) : exchange.doubt_kept();

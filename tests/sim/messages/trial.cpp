@@ -15,6 +15,7 @@ class Trial {
   Trial(std::uint64_t seed, Detail detail)
       : stage(seed, detail),
         gentle_(seed % 4 == 0),
+        cramped_(seed % 4 == 1),
         fleet_{stage, judge, static_cast<unsigned>(5 + random_.below(2)),
                static_cast<unsigned>(2 + random_.below(2)), limits()} {
     for (std::size_t count = 2 + random_.below(6); channels_.size() < count;)
@@ -57,6 +58,12 @@ class Trial {
   };
 
   messaging::HubLimits limits() {
+    messaging::HubLimits drawn = limits_of_hubs();
+    if (cramped_) drawn.stalled_bytes = (drawn.waiting_bytes = std::size_t{400} << random_.below(6)) / 4;
+    return drawn;
+  }
+
+  messaging::HubLimits limits_of_hubs() {
     if (gentle_ || random_.chance(0.3)) return {};
     return {stage.any_scale(50ms, 10s), std::size_t{200} << random_.below(8),
             std::size_t{200} << random_.below(11)};
@@ -218,6 +225,7 @@ class Trial {
 
   Random& random_ = stage.random;
   const bool gentle_;
+  const bool cramped_;  // Nodes have little room for messages that wait.
   const double write_share_ = stage.pick(std::array{0.3, 0.9, 1.0});
   Fleet fleet_;
   std::vector<std::string> channels_;
