@@ -58,10 +58,10 @@ void publish(Call& call) {
   const Publishing publishing = parts.current.in_script || call.session.in_multi ? Publishing::kInside
                                 : call.session.gateway                           ? Publishing::kForGateway
                                                                                  : Publishing::kDirect;
-  if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1], publishing)) {
-    parts.stop(std::string(text_of(resp::Reason::kHubBackedUp)));
-    return call.fail(parts.stop_error);
-  }
+  // A gateway takes this for the command's own reply, so its client's other messages do not wait behind
+  // retries.
+  if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1], publishing))
+    return call.fail(text_of(resp::Reason::kHubBackedUp));
   parts.publish(kReach, call[1], call[2]);
   parts.current.wrote = true;  // So that the client is told if the message is dropped.
   call.reply.integer(

@@ -173,6 +173,8 @@ def test_a_dead_hub_refuses_plain_messages_and_no_write(make_cluster, megabytes)
         for server in origin, gateway:
             assert server.call("PUBLISH", channel, "refused").code == "TRYAGAIN"
             assert server.call("PUBLISH", healthy, "unharmed") == 0
+        with gateway.connect(timeout=10) as other:
+            assert other.pipeline([("PUBLISH", channel, 1), ("PUBLISH", healthy, 1)] * 50)[1::2] == [0] * 50
         script = "redis.call('PUBLISH', ARGV[1], ARGV[2]) return redis.call('INCR', KEYS[1])"
         before = origin.heap()
         for n in range(megabytes):
