@@ -31,16 +31,25 @@ consumer's reply, for one blocked consumer. The other figures are for 200 consum
 | After | `memory` | 339, 388, 468 | 20,534, 13,641, 18,551 | 28, 34, 30 | 35, 34, 35 |
 
 A job that wakes a consumer costs about 8 µs more at the gateway and 8 to 11 at the primary. `READY` leaves before the push is confirmed, so the round trip overlaps that round. The pop no longer shares the push's sync, which
-explains the latency under `disk`. A consumer that finds a job waiting pays nothing.
+explains the latency under `disk`. A consumer that finds a job waiting pays no round trip.
 
 ## What remains
 
-A consumer that closes after the look still takes an element (`LIMIT_LATE_CLOSE`). No server can tell that from a consumer that dies with the reply in hand. A pop that is read for the first time together with its client's close
-also runs if it need not wait, since that is what a client that half-closes and reads on has asked for.
+A consumer that closes after the look still takes an element (`LIMIT_LATE_CLOSE`). No server can tell that from a consumer that dies with the reply in hand.
+
+The first version looked at the socket only for a pop that had waited. A model tester's worker sent `BLPOP` to a paused gateway, timed out, closed and tried again, five times. The gateway woke and popped five jobs for nobody.
+
+| For a pop that is read together with its client's close | Verdict |
+| --- | --- |
+| Never send it | Rejected. `echo BLPOP q 0 \| nc` and any other client that half-closes would get a null from a full list, which an existing test forbids |
+| Drop it after a stall that `RunningClock` has seen | Rejected by reading. A new connection's command is read some turns after the stall, once its login has been checked |
+| Drop it if the kernel says that no data has passed for 250 ms | Chosen. That is the patience which a half-closed client already gets, now counted by a clock that sees the gateway's stalls. A Unix socket shows a full close exactly |
+
+So a TCP client that sends a pop and closes, less than 250 ms before the gateway acts on it, still takes an element that is there. Those are the very packets of a client that half-closes. The look costs one `poll` for each blocking write.
 
 ## Tests
 
-The simulator's two scenarios catch `N11_offer`, `N11_poll` and `N11_give_way` within two seeds. All six cases of `tests/cluster/test_gateway_consumers.py` failed on the old program.
+The simulator's two scenarios catch `N11_offer`, `N11_poll` and `N11_give_way` within two seeds. All cases of `tests/cluster/test_gateway_consumers.py` failed on the old program.
 
 The scenario of order first failed in 3% of the seeds. The simulated node ran woken commands late and in any order, which a real node does only while its gate is closed. Scenarios now use a node that wakes as the real one does, and the mixed
 trials keep the harsher one.

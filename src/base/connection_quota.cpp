@@ -6,8 +6,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kShares = 16;
-constexpr Duration kTimePerConnection =
-    10us;  // A count visits every connection, so a large one stands for longer.
+// A count visits every connection, so a large one stands for longer.
+constexpr Duration kTimePerConnection = 10us;
 
 }  // namespace
 

@@ -57,6 +57,24 @@ def test_a_gateway_looks_at_the_socket_although_it_has_read_the_offer_first(make
     assert gateway.call("BLPOP", "q", 5) == ["q", "job"]
 
 
+def test_a_stalled_gateway_takes_nothing_for_a_consumer_that_came_and_went(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    assert gateway.call("BLPOP", "q", 0.01) is None
+    gateway.pause()
+    for _ in range(5):
+        with gateway.connect() as consumer:
+            consumer.send(("BLPOP", "q", 0))
+    assert node.call("RPUSH", "q", *range(5)) == 5
+    time.sleep(0.3)  # Until then, a client may only have closed its sending side.
+    gateway.resume()
+    wait_until(
+        lambda: gateway.metric("commands_total") >= 6 and gateway.metric("clients") <= 1,
+        "the gateway to notice",
+    )
+    assert gateway.call("LLEN", "q") == 5
+
+
 def test_a_stalled_gateways_waiters_soon_let_others_pass_and_keep_their_places(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     gateway, node = cluster.add_gateway(), cluster.primary()

@@ -96,7 +96,9 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
   bool has_room_for(Ticket ticket, std::size_t reply_bytes) const override;
-  bool has_hung_up() const override { return socket == nullptr || socket->peer_has_closed(); }
+  bool has_hung_up(Duration idle) const override {
+    return socket == nullptr || socket->peer_has_closed(idle);
+  }
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;

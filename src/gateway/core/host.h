@@ -36,8 +36,10 @@ class Socket {
   virtual std::size_t unsent_bytes() const = 0;
   // The peer's machine has not taken the connection yet, or has long acknowledged nothing that was sent.
   virtual bool is_unacknowledged() const = 0;
-  // It asks this machine, so it knows before on_end_of_input() or on_broken() is called.
-  virtual bool peer_has_closed() const = 0;
+  // Whether the peer reads no more, or has closed its end and no data has passed for `idle`. It asks this
+  // machine, so it knows before on_end_of_input() or on_broken() is called, and counts the gateway's own
+  // stalls.
+  virtual bool peer_has_closed(Duration idle) const = 0;
   // Makes the host give the core a turn after each write, for a user that waits for unsent_bytes() to fall.
   virtual void turn_when_written() = 0;
 

@@ -30,8 +30,8 @@ class Origin {
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
   virtual bool has_room_for(std::uint64_t /*ticket*/, std::size_t /*reply_bytes*/) const { return true; }
-  // Whether the client has closed its end by now. It costs a system call.
-  virtual bool has_hung_up() const { return false; }
+  // As Socket::peer_has_closed. It costs a system call.
+  virtual bool has_hung_up(Duration /*idle*/) const { return false; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
 

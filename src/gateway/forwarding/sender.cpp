@@ -85,10 +85,14 @@ bool Sender::must_not_run(Request& request, ShardIndex shard) {
       parts_.pool.drop(*borrowed.watch, "it no longer serves the slot");
     if ((borrowed.watch_lost || borrowed.watch == nullptr) && !QUORATE_BROKEN("N7_watch")) return true;
   } else if (command.blocks()) {
-    // A gateway that was stalled may read a node's answer before it reads of its client's end (N11).
+    // A gateway that was stalled may read a command, or a node's answer, before it reads of its client's end
+    // (N11). A client that closes its end right behind a pop may still read, so that pop has a moment to run.
     const bool has_waited = request.last_send.happened || request.place != 0;
-    if (has_waited && request.writes() && !QUORATE_BROKEN("N11_poll") && origin.has_hung_up())
+    if (request.writes() && !QUORATE_BROKEN("N11_poll") &&
+        origin.has_hung_up(has_waited ? 0ms : kPatienceAfterEndOfInput)) {
       origin.ending.unblocked = true;
+      return true;
+    }
     if (origin.ending.unblocked && (origin.ending.wait_ended || has_waited)) return true;
   }
   return lost_its_slots(command) || ends_nodes(request) || request.trouble.last_word;

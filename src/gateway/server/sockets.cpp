@@ -29,7 +29,9 @@ class Sockets::Connection final : public net::Stream, public Socket {
   void flush() override { release(unreleased()); }
   std::size_t unsent_bytes() const override { return unsent(); }
   bool is_unacknowledged() const override { return os::is_unacknowledged(fd(), kLongSilence); }
-  bool peer_has_closed() const override { return os::peer_has_closed(fd()); }
+  bool peer_has_closed(Duration idle) const override {
+    return os::peer_has_closed(fd(), std::chrono::milliseconds(to_millis(idle)));
+  }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
   std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }

@@ -97,6 +97,20 @@ void consumer_closes_while_its_gateway_is_stalled(Scene& scene) {
   if (!next.done()) scene.stage.violate("a job went to a consumer that had closed before it was pushed", key);
 }
 
+void consumer_comes_and_goes_while_its_gateway_is_stalled(Scene& scene) {
+  const std::string key = scene.key_in(SlotSet::all());
+  Application& gone = scene.connect();
+  scene.call(gone, {"BLPOP", key, "0.001"});
+  scene.stall(0, scene.stage.any_scale(300ms, 2s));
+  gone.send({"BLPOP", key, "0"});
+  scene.pass(scene.stage.any_scale(1ms, 100ms));
+  gone.hang_up();
+  scene.call(scene.connect(1), {"RPUSH", key, "job"});
+  scene.pass(3s);
+  if (scene.cluster.read({"LLEN", key}).integer != 1)
+    scene.stage.violate("a job went to a consumer that had closed before it was pushed", key);
+}
+
 // The last of them sends its pop right behind the push, like one who gives up a lock and asks for it again.
 void waiters_are_served_in_order(Scene& scene) {
   const std::string key = scene.key_in(SlotSet::all());
@@ -213,9 +227,10 @@ void client_moves_to_another_forwarder(Scene& scene) {
 
 Result run_scenarios(std::uint64_t seed, Detail detail) {
   Result result;
-  for (const auto scenario : {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
-                              waiters_are_served_in_order, function_reaches_a_new_shard,
-                              write_in_doubt_arrives_late, client_moves_to_another_forwarder}) {
+  for (const auto scenario :
+       {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
+        consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
+        function_reaches_a_new_shard, write_in_doubt_arrives_late, client_moves_to_another_forwarder}) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);

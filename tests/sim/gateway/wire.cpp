@@ -1,10 +1,20 @@
 #include "sim/gateway/wire.h"
 
+#include <algorithm>
+
 namespace quorate::sim::gateways {
 
 void Wire::join(Wire& left, Wire& right) {
   left.peer_ = &right;
   right.peer_ = &left;
+}
+
+bool Wire::peer_has_closed(Duration idle) const {
+  const auto has_come = [&](Arrival::Kind kind) {
+    return std::ranges::count(arrivals_, kind, &Arrival::kind) != 0;
+  };
+  return has_come(Arrival::Kind::kReset) ||
+         ((ended_ || has_come(Arrival::Kind::kEnd)) && stage_.now() >= data_at_ + idle);
 }
 
 void Wire::flush() {
@@ -18,6 +28,7 @@ void Wire::write() {
     const std::size_t size = stage_.random.chance(0.2) ? 1 + stage_.random.below(left.size()) : left.size();
     peer_->expect({Arrival::Kind::kBytes, std::string(left.substr(0, size))});
     left.remove_prefix(size);
+    data_at_ = peer_->data_at_ = stage_.now();
   }
   output_.clear();
 }

@@ -1,7 +1,6 @@
 // One end of a simulated TCP connection. Bytes arrive in order, in random pieces and after random delays.
 #pragma once
 
-#include <algorithm>
 #include <deque>
 #include <functional>
 #include <string>
@@ -31,10 +30,7 @@ class Wire final : public gateway::Socket {
   bool is_unacknowledged() const override {
     return stage_.now() < peer_->stalled_until_ && !peer_->arrivals_.empty();
   }
-  bool peer_has_closed() const override {
-    return ended_ || std::ranges::any_of(
-                         arrivals_, [](const Arrival& each) { return each.kind != Arrival::Kind::kBytes; });
-  }
+  bool peer_has_closed(Duration idle) const override;
   void turn_when_written() override {}
   std::size_t backlog_bytes() const override { return input_.size(); }
   std::uint64_t position_after(std::size_t consumed) override { return arrived_ - input_.size() + consumed; }
@@ -69,6 +65,7 @@ class Wire final : public gateway::Socket {
   bool delivering_ = false;
   bool paused_ = false;
   bool ended_ = false;
+  Instant data_at_{};  // When either end last wrote.
 };
 
 }  // namespace quorate::sim::gateways
