@@ -204,7 +204,7 @@ void Clients::close_strangers(Instant now) {
     parts_.logins.judge(anonymous_, now);
   for (const auto& [id, client] : clients_) {
     if (client->counted_bytes > 0) count(*client);
-    client->order.trim();
+    if (now > client->active_at + 1s) client->order.trim();
     if (client->login) client->trusted_at = now;
     if (is_stranger(*client) && now > client->trusted_at + kTimeToLogIn) close(*client);
     // One that does not read its replies must not keep the gateway from stopping.

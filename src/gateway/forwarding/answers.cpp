@@ -18,7 +18,6 @@ constexpr Duration kBlockedInPeace = 2s;
 bool is_null(std::string_view reply) { return reply == "*-1\r\n" || reply == "$-1\r\n" || reply == "_\r\n"; }
 
 bool found_no_memory(std::string_view reply) {
-  if (!reply.starts_with('-')) return false;
   const auto [reason, detail] = resp::parse_error(reply);
   return resp::remedy_for(reason == Reason::kDiscarded ? resp::reason_of(detail) : reason) ==
          resp::Remedy::kRoom;
@@ -180,7 +179,8 @@ void Answers::note_effects(const Request& request, std::string_view reply, bool 
 void Answers::note_write(const Request& request, std::string_view reply) const {
   const Request::LastSend& send = request.last_send;
   const Slot slot = request.command().slot;
-  if (found_no_memory(reply)) request.origin->on_write_failed(request.command().ticket, false);
+  if (reply.starts_with('-') && found_no_memory(reply))
+    request.origin->on_write_failed(request.command().ticket, false);
   WrittenShards& written = request.origin->written_shards;
   written.add(map_, send.shard, send.era, send.epoch);
   // The slot may have moved while the reply was on its way.

@@ -3,6 +3,11 @@
 #include "gateway/forwarding/formers.h"
 
 namespace quorate::gateway {
+namespace {
+
+constexpr std::size_t kLargestKeptTable = 127;  // Abseil's clear() frees a larger one.
+
+}  // namespace
 
 std::vector<std::string_view> PendingCancels::due_before(Slot slot, ShardIndex shard,
                                                          const ShardMap& map) const {
@@ -40,6 +45,8 @@ void ClientOrder::remove(const Request& request) {
     request.later->earlier = request.earlier;
   } else if (request.earlier != nullptr) {
     chain_ends_[request.command().slot] = request.earlier;
+  } else if (chain_ends_.size() == 1 && chain_ends_.capacity() <= kLargestKeptTable) {
+    chain_ends_.clear();  // Unlike erase(), this leaves no tombstones to be swept.
   } else {
     chain_ends_.erase(request.command().slot);
   }

@@ -96,7 +96,7 @@ void encode(const Request& request, const ShardMap& map, Instant now, Duration l
     if (request.sent()->expects) write_expectation(request, tag, map, writer);
     if (command.keeps_place())
       writer.bulks(std::array<std::string_view, 3>{"GATEWAY", "PLACE", std::to_string(request.place)});
-    out.append(command.preamble);
+    if (!command.preamble.empty()) out.append(command.preamble);
   }
   const std::size_t count = cancelling ? 2 : command.argument_count;
   if (request.is_tagged()) {

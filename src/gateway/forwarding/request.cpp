@@ -35,10 +35,12 @@ Command& Requests::blank() {
 
 void Requests::free(Request& request) {
   Command& command = request;
+  if (command.pinned_shard != kNoShard) {
+    command.slots = {};
+    command.pinned_node.reset();
+  }
   static_cast<CommandTraits&>(command) = {};
-  command.slots = {};
   command.expectation.clear();
-  command.pinned_node.reset();
   command.script.body.reset();
   empty_out(command.preamble);
   empty_out(command.arguments);

@@ -46,7 +46,7 @@ void Sender::advance(Request* request, Instant now) {
 
 bool Sender::try_send(Request& request, Instant now) {
   const ShardIndex shard = shard_for(request);
-  count_death(request);
+  if (request.trouble.broken_by) count_death(request);
   if (request.earlier != nullptr) return try_to_follow(request, shard, now);
   if (request.origin->ending.gone || request.trouble.hopeless) return meet(Obstacle::kFinal, request, now);
   if (must_not_run(request, shard)) {
@@ -68,7 +68,7 @@ ShardIndex Sender::shard_for(const Request& request) const {
 // A node has died if it closed the link, and its shard has then gone on without it.
 void Sender::count_death(Request& request) const {
   std::unique_ptr<Address>& node = request.trouble.broken_by;
-  if (!node || request.command().pinned_node) return;
+  if (request.command().pinned_node) return;
   const Shard& shard = map_[request.last_send.shard];
   if (shard.primary == *node || std::ranges::count(shard.replicas, *node) != 0) return;
   node.reset();
@@ -95,12 +95,13 @@ bool Sender::must_not_run(Request& request, ShardIndex shard) {
     }
     if (origin.ending.unblocked && (origin.ending.wait_ended || has_waited)) return true;
   }
-  return lost_its_slots(command) || ends_nodes(request) || request.trouble.last_word;
+  return (command.pinned_shard != kNoShard && lost_its_slots(command)) || ends_nodes(request) ||
+         request.trouble.last_word;
 }
 
 bool Sender::lost_its_slots(const Command& command) const {
   const ShardIndex shard = command.pinned_shard;
-  if (shard == kNoShard || command.pinned_node) return false;
+  if (command.pinned_node) return false;
   if (command.recovery && command.recovery != map_[shard].recovery) return true;
   return map_.retired(shard) || !(command.slots - map_.slots_of(shard)).empty();
 }
@@ -112,7 +113,10 @@ bool Sender::try_first(Request& request, ShardIndex shard, Instant now) {
     parts_.directory.refresh();
     return meet(Obstacle::kNotReady, request, now);
   }
-  if (is_past_hope(request, shard, now)) return true;
+  // In the common case decide() says Send, whatever else holds.
+  const bool untroubled = request.trouble.since == kNever && !request.in_doubt() &&
+                          !parts_.health.has_outage(shard, request.surely_writes());
+  if (!untroubled && is_past_hope(request, shard, now)) return true;
   if (request.command().publishes) {
     const Instant from = parts_.health.publish_from(shard, now);
     if (now < from) return meet(Obstacle::kNotReady, request, now, from);
@@ -247,10 +251,6 @@ Situation Sender::situation_of(const Request& request, Obstacle obstacle) const 
 // it.
 bool Sender::is_past_hope(Request& request, ShardIndex shard, Instant now) {
   const bool writes = request.surely_writes();
-  // This is the common case, in which decide() says Send whatever else holds.
-  if (request.trouble.since == kNever && !request.in_doubt() && !parts_.health.has_outage(shard, writes))
-      [[likely]]
-    return false;
   const ShardHealth health = parts_.health.of(request.in_doubt() ? request.last_send.shard : shard, writes);
   const Decision decision = decide(situation_of(request, Obstacle::kNone), health, options_, now);
   if (const Refuse* const refuse = std::get_if<Refuse>(&decision.action);
