@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
 
@@ -135,6 +136,20 @@ def test_a_site_comes_back_from_a_power_cut_without_a_rack(make_cluster, owner_c
     cluster.wait_healthy()
     cluster.wait_identical()
     assert not any("may be an older one" in node.log() for node in cluster.nodes)
+
+
+def test_a_node_that_stops_at_once_gives_a_last_beat(make_cluster):
+    cluster = make_cluster(shards=1, node_timeout="5s", evict_after="30s")
+    primary, stopping, keeper = cluster.copies()
+    wait_for_beats(cluster)
+    primary.pause()  # So that the stop changes no record, which would bring other beats.
+    before = [side.read_bytes() for side in sorted(keeper.dir.glob("seal.*"))]
+    stopping.signal(signal.SIGINT)
+    wait_until(
+        lambda: [side.read_bytes() for side in sorted(keeper.dir.glob("seal.*"))] != before,
+        "a beat",
+        timeout=2,
+    )
 
 
 def test_a_single_node_comes_back_from_a_power_cut(make_cluster):

@@ -14,8 +14,13 @@ constexpr std::uint64_t kBeatsInFlight = 4;
 constexpr std::size_t kNodesThatHearEveryBeat = 24;
 constexpr std::size_t kKeepersAtATime = 1;
 
-void unseal(Standing& standing) {
-  if (standing == Standing::kSound) standing = Standing::kUnsealed;
+constexpr std::size_t kLaterCopiesKept = 64;
+
+void unseal(SealState& state) {
+  for (Standing* standing : {&state.votes, &state.log}) {
+    if (*standing == Standing::kSound) *standing = Standing::kUnsealed;
+  }
+  state.later_copies.clear();
 }
 
 }  // namespace
@@ -28,10 +33,7 @@ void SealKeeper::load(const FoundSeal& found, bool new_id) {
   if (new_id) inquiry_.forgo();
   ledger_.restore(std::exchange(state_.kept, {}));
   needs_match_ = found.match == Match::kButForTimes;
-  if (found.match == Match::kUnknown) {
-    unseal(state_.votes);
-    unseal(state_.log);
-  }
+  if (found.match == Match::kUnknown) unseal(state_);
   if (saved && found.match == Match::kNo && !QUORATE_BROKEN("F1_seal"))
     doubt("its files are not the ones that this node sealed, so it has been copied, moved or put back");
   store_.set_standing(shown(state_.votes));
@@ -45,8 +47,13 @@ void SealKeeper::doubt(std::string_view why) {
             .node = map_.id});
   if (!QUORATE_BROKEN("F3_votes")) store_.disown_earlier_runs();
   state_.votes = Standing::kSound;  // No earlier run is left for it to speak for.
-  state_.log = Standing::kDoubted;
   needs_match_ = false;
+  doubt_log();
+}
+
+void SealKeeper::doubt_log() {
+  state_.log = Standing::kDoubted;
+  state_.later_copies.clear();
   verdict_unsaved_ = true;
 }
 
@@ -91,8 +98,7 @@ void SealKeeper::check_length(const replication::Status& status) {
             .text = fmt::format("the log ends at offset {}, and this node had synced it up to {}",
                                 status.position.offset.value, logged.through.value),
             .node = map_.id});
-  state_.log = Standing::kDoubted;
-  verdict_unsaved_ = true;
+  doubt_log();
 }
 
 void SealKeeper::on(const replication::Logged& logged) {
@@ -111,8 +117,7 @@ void SealKeeper::conclude() {
   judged_ = true;
   if (!needs_match_) return;
   QUORATE_PROBE("seal_unconfirmed");
-  unseal(state_.votes);
-  unseal(state_.log);
+  unseal(state_);
 }
 
 // What this run was given by a chosen roll or record owes nothing to what it found in the folder.
@@ -122,7 +127,17 @@ void SealKeeper::redeem() {
   };
   if (map_.roll().seats_run(map_.id, map_.run)) make_sound(state_.votes);
   const Record* record = map_.home_record();
-  if (record && record->find(map_.self().copy)) make_sound(state_.log);
+  if (state_.log == Standing::kSound) return;
+  // A run may end before it learns that it has taken over.
+  std::vector<CopyId>& copies = state_.later_copies;
+  if (copies.empty() || copies.back() != map_.self().copy) {
+    if (copies.size() == kLaterCopiesKept) copies.erase(copies.begin());
+    copies.push_back(map_.self().copy);
+    verdict_unsaved_ = true;
+  }
+  if (!record || std::ranges::none_of(copies, [&](CopyId copy) { return record->find(copy); })) return;
+  make_sound(state_.log);
+  copies.clear();
 }
 
 bool SealKeeper::owes_save() const {
@@ -149,6 +164,7 @@ void SealKeeper::turn() {
   // The map goes first, since it is what leaves out the runs that a doubted folder may no longer speak for.
   if (!save_is_due() || !store_.idle()) return;
   saving_ = true;
+  noting_copy_ = map_.self().copy;
   if (std::exchange(changed_, false)) untold_ = kMaxNodes;
   if (untold_ > 0) beat_ = Beat{++state_.beat, state_.logged.committed};
   SealState file = state_;
@@ -173,6 +189,7 @@ void SealKeeper::send_beat() {
 void SealKeeper::saved(bool ok) {
   QUORATE_CHECK(saving_);
   saving_ = false;
+  noted_copy_ = noting_copy_;
   if (ok && beat_) send_beat();
   beat_.reset();
   if (ok) return;

@@ -29,6 +29,7 @@ class SealKeeper {
   void on(const replication::Status& status);
   void on(const replication::Logged& logged);
   void set_stopping(bool stopping) { stopping_ = stopping; }  // Then nothing waits for the next second.
+  void give_last_beat() { stopping_ = changed_ = true; }
   void turn();
   std::optional<std::string> take_save() { return std::exchange(save_, std::nullopt); }
   void saved(bool ok);
@@ -38,11 +39,16 @@ class SealKeeper {
   Position known_committed() const {
     return log_standing() == Standing::kDoubted ? state_.logged.committed : Position();
   }
+  // The log is doubted, and no save has yet tried to note that the present copy began after that.
+  bool resealing() const {
+    return in_force() && state_.log == Standing::kDoubted && noted_copy_ != map_.self().copy;
+  }
 
  private:
   bool in_force() const { return map_.level() >= kThirdProtocolLevel; }
   Standing shown(Standing saved) const;
   void doubt(std::string_view why);
+  void doubt_log();
   void check_length(const replication::Status& status);
   void conclude();
   void redeem();
@@ -60,6 +66,8 @@ class SealKeeper {
   BeatInquiry inquiry_;
   SealState state_;
   CopyId running_copy_;
+  CopyId noted_copy_;   // By the last save that has ended.
+  CopyId noting_copy_;  // By the one that is out.
   std::uint64_t found_beat_ = 0;
   bool needs_match_ = false;  // The files' times have changed, and no other node has shown a matching beat.
   bool doubted_ = false;      // By this run.

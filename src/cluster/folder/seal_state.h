@@ -28,8 +28,10 @@ struct SealState {
   replication::Logged
       logged;  // Its `committed` may be that of a later beat, which another node has returned.
   std::vector<KeptBeat> kept;
+  std::vector<CopyId>
+      later_copies;  // While the log is not sound: the last few that began after that verdict.
 
-  QUORATE_FIELDS(beat, votes, log, logged, kept)
+  QUORATE_FIELDS(beat, votes, log, logged, kept, later_copies)
   bool valid() const { return std::max(votes, log) <= Standing::kSound; }
 };
 

@@ -74,7 +74,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
                                status.log_proofs.empty() ? Epoch() : map_.epoch(*shard),
                                !status.on_disk && status.position.tenure,
                                facts.log_standing,
-                               facts.known_committed};
+                               facts.known_committed,
+                               facts.resealing};
   }
   const Record* record = map_.home_record();
   const bool proven = record && !record->retired() && !proof_of_log(map_, *record, entry).empty();

@@ -26,6 +26,7 @@ struct OwnFacts {
   bool stalled;
   Standing log_standing;
   Position known_committed;
+  bool resealing;
 };
 
 class OwnEntry {

@@ -33,8 +33,10 @@ struct IdleData {
   bool in_memory_only = false;  // A full copy that its disk does not hold yet, so it was never in sync.
   Standing standing = Standing::kUnsealed;  // Of the log.
   Position committed;  // If that is doubted: how far its node's last beat says that the stream had got (F3).
+  bool resealing =
+      false;  // Its node waits to stand, so that a later run will know this copy from older ones.
 
-  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only, standing, committed)
+  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only, standing, committed, resealing)
   static constexpr std::size_t kFormat1Fields = 3;
   bool valid() const {
     return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs && standing <= Standing::kTrusted;

@@ -112,7 +112,8 @@ Assurance assurance_of(const Map& map, const Record& record, const IdleData& own
   // Folders from before a change of the rule still bear the mark, so any sign of one rules synced logs out.
   bool unmarked = record.ack_after != AckAfter::kDisk;
   unsigned synced = 0;
-  bool believed = !is_suspect(own.standing);
+  bool suspect_complete = false;
+  bool believed = false;  // Some log that is not suspect has all that its copy acknowledged.
   for (const NodeEntry& holder : holders(map, record)) {
     const IdleData* log = log_of(holder, record);
     if (!log || log->log_proofs.empty()) continue;
@@ -128,9 +129,12 @@ Assurance assurance_of(const Map& map, const Record& record, const IdleData& own
     // The true end of a copy that is sure to be in sync is a proof in any folder.
     if (complete && (!suspect || (!outrun && map.roll().vouches_for(record)))) return Assurance::kComplete;
     synced += log_proof->synced;
-    believed |= log_proof->synced && !suspect;
+    suspect_complete |= complete;
+    believed |= (log_proof->synced || log_proof->complete) && !suspect;
   }
-  return synced >= 2 && believed && !unmarked ? Assurance::kSynced : Assurance::kNone;
+  if (suspect_complete && believed) return Assurance::kComplete;
+  return synced >= 2 && (believed || !is_suspect(own.standing)) && !unmarked ? Assurance::kSynced
+                                                                             : Assurance::kNone;
 }
 
 // The record's copies whose folders stand at least so high, and whose logs have all that they acknowledged.
@@ -191,7 +195,7 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
   if (QUORATE_BROKEN("S14_any_disk") && named && entry.activity == NodeEntry::Activity::kRunning)
     return "nothing";
   const IdleData* log = log_of(entry, record);
-  if (!log) return {};
+  if (!log || log->resealing) return {};
   if (is_eligible(map, record, entry, *log))
     return "its log reaches the last write that the shard has acknowledged";
   // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).

@@ -107,7 +107,10 @@ SealMatch compare_with_files(const Seal& seal, const Folder& folder) {
 }  // namespace
 
 SealFile::SealFile(const Folder& folder, const TwinFile& votes)
-    : folder_(folder), votes_(votes), file_(folder, "seal", kSealReservedBytes) {}
+    : folder_(folder),
+      votes_(votes),
+      file_(folder, "seal", kSealReservedBytes),
+      own_stamp_(fmt::format("{}{:016x}", kStampPrefix, os::entropy())) {}
 
 cluster::FoundSeal SealFile::load() {
   const std::optional<std::string> bytes = file_.load();
@@ -120,8 +123,8 @@ cluster::FoundSeal SealFile::load() {
 
 // On a full disk the last run's stamp must do.
 bool SealFile::make_own_stamp() {
-  const std::string name = fmt::format("{}{:016x}", kStampPrefix, os::entropy());
-  const os::Fd file(::openat(folder_.fd(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const std::string& name = own_stamp_;
+  const os::Fd file(::openat(folder_.fd(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file && !stamp_.empty() && look_at(folder_, stamp_)) return false;
   const std::string doing = fmt::format("making {}/{}", folder_.path(), name);
   os::checked(file ? ::fsync(file.get()) : -1, doing);

@@ -29,7 +29,8 @@ class SealFile {
   TwinFile file_;
   // An empty file that each run makes anew. So an earlier run's files match nothing, even if they are written
   // over the present ones in place.
-  std::string stamp_;
+  const std::string own_stamp_;
+  std::string stamp_;  // That one, once it is made.
   bool has_own_stamp_ = false;
   bool stamps_left_ = false;  // Of earlier runs. They go once the seal names this run's.
 };

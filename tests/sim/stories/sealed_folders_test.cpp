@@ -360,6 +360,7 @@ void lose_power_and_machines(std::uint64_t seed) {
             .spares = static_cast<unsigned>(random.below(4)),
             .racks = 4,
             .folders = random.chance(0.5) ? Folders::kCopies : Folders::kWitnessedImages};
+  if (plan.nodes() < 3) ++plan.spares;
   plan.cluster.restart_wait = random.between(0s, 3s);
   plan.cluster.timing.replace_after = random.between(100ms, 3s);
   Story story(plan);
