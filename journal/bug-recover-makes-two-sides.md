@@ -41,6 +41,9 @@ Nodes are barred one by one, and their side renews its roll meanwhile, so barred
 | If only a few nodes were barred, going back only lifted their bars | The side kept its old id. Its epochs were below the recovered side's, whose nodes barred it when they returned, in 3 runs of 3 | The rest are barred first, and the roll is always replaced |
 | The tool went on at a node of 0.2.1 | That node knows no `--gone`, and split the cluster | The tool refuses |
 
+The test of going back also failed in 2 runs of 20 on busy cores. Restarted survivors can have their folders judged only once the roll is recovered, which takes about a second.
+The tool's second step saw a dead shard meanwhile, and offered a loss that was not needed. The node now asks it to wait for the verdicts.
+
 **Cost.** A program that runs `recover` beside nodes that are down or were emptied must now name them. The refusal ends with the option to give.
 
 **Tests.** `tests/cluster/test_two_sides.py`, whose tests of the refusal and of the bar fail on 0.2.1, the stories of `TwoSides`, and the broken rules `D1_gone`, `D1_ended` and `D2_remember`.

@@ -83,7 +83,8 @@ def test_a_barred_node_stays_barred_until_an_operator_goes_back_to_it(make_clust
     assert all("without this node" in str(node.call("GET", "trip")) for node in others)
 
     _, advice = refusal(cluster, others[0])
-    assert "goes back" in cluster.run("recover", others[0].address, "--yes", *advice).stdout
+    said = cluster.run("recover", others[0].address, "--yes", *advice).stdout
+    assert "goes back" in said and "At risk" not in said
     assert cluster.call("GET", "trip") == "left out"
     assert cluster.call("SET", "trip", "later") == "OK"
 

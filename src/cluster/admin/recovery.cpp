@@ -44,6 +44,15 @@ std::string Recovery::describe_lost_roll(bool slots_in_question) const {
                         : "");
 }
 
+// Once the voters answer, a folder is judged within a second or so, and its shard may then need no recovery.
+void Recovery::await_verdicts(ShardId shard) const {
+  for (const NodeEntry& node : map_.nodes()) {
+    if (call_.present().contains(node.id) && node.holds_data_of(shard) &&
+        node.idle_data->standing == Standing::kUnjudged)
+      throw Refused(fmt::format("{} is still checking its folder with the voters; ask again", node.name()));
+  }
+}
+
 // A shard's primary may know a later record than this node does, if the voters have accepted one.
 SilentNodes::Nodes Recovery::find_sides(const SilentNodes& silent, std::vector<RevivalPlan>& dead) const {
   const std::map<ShardId, Record> latest = latest_records();
@@ -78,6 +87,7 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   const bool lost = !can_renew || !call_.left_out().empty();
   const RevivalPlanner planner(map_, call_.holdings());
   std::vector<RevivalPlan> dead = lost ? std::vector<RevivalPlan>() : planner.plan(scope);
+  for (const RevivalPlan& plan : dead) await_verdicts(plan.record->shard());
   const SilentNodes silent(map_, call_.present(), scope.gone);
   const SilentNodes::Nodes side = lost ? silent.side_of_cluster() : find_sides(silent, dead);
   const std::string refusal = silent.refusal(side);
@@ -134,6 +144,11 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
 
 // The nodes that are not barred could still hold ballots, whose records the new roll would lack.
 void Recovery::bar_the_rest() {
+  for (const NodeId& id : call_.present()) {
+    if (const NodeEntry* node = map_.node(id); node && node->highest_level < kThirdProtocolLevel)
+      throw Refused(fmt::format("{} runs an earlier release, which cannot go back; upgrade this side first",
+                                node->name()));
+  }
   for (const NodeId& node : call_.present()) outbox_.send(node, Reborn{.soon = true});
   throw Refused("the nodes that were not yet barred are stopping first; ask again");
 }

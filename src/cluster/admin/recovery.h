@@ -46,6 +46,7 @@ class Recovery {
   std::map<ShardId, Record> latest_records() const;
   std::string describe_seats() const;
   std::string describe_lost_roll(bool slots_in_question) const;
+  void await_verdicts(ShardId shard) const;
   SilentNodes::Nodes find_sides(const SilentNodes& silent, std::vector<RevivalPlan>& dead) const;
   [[noreturn]] void bar_the_rest();
   void replace_roll(const std::map<ShardId, Record>& records);
