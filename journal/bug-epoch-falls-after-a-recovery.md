@@ -32,6 +32,10 @@ A primary with an admission in doubt used to tell a cold renewal from the millio
 Random faults seldom restart a cluster after a recovery. So the stories, the broken rules and the fixed seeds were also run once with `kFirstClockNumber` set to zero, which puts every cold renewal on the clock.
 Of 434, all passed but the two that assert the first number itself.
 
+A model tester then recovered a cluster by a clock that was an hour ahead, and set that clock right. In the first form each cold renewal then added a million, so the lead grew, while a recovery added only one step. An epoch fell in 2 runs of 2.
+Such a cold renewal now adds under 200 seconds of the clock, and a recovery whose own numbers lead the clock adds a margin for a thousand of them.
+A survivor whose own lead has run out cannot know that the other side's has not, so a wrong clock at a recovery can still cost the order, for 200 seconds more for each reboot that it missed.
+
 **What remains.** The order rests on the clocks of the two sides, to about two seconds, as the choice of the later recovery already does. While a side's map lists a node of 0.2.1, each of its cold renewals still takes up to four hours.
 
 **Tests.** The broken rules `D3_clock` and `D3_cold_by_clock`, `cold_numbers_test.cpp`, and `test_a_later_recovery_passes_the_epochs...` in `tests/cluster/test_two_sides.py`, which fails on 0.2.1.

@@ -433,6 +433,7 @@ def test_the_last_host_serves_no_deadline_after_a_reboot(with_clocks, end):
     cluster.start(last)
     assert cluster.call("GET", "{a}plain") == "kept"
     node, gateway = cluster.primary(cluster.shard_of("{a}")), cluster.add_gateway(hold_time=1)
+    assert node.call("XGROUP", "CREATE", "{a}log", "group", 0) == "OK"
     script = "redis.call('SET', KEYS[1], 'half'); return redis.pcall('GET', '{a}key')"
     for command in [
         ("GET", "{a}key"),
@@ -443,6 +444,8 @@ def test_the_last_host_serves_no_deadline_after_a_reboot(with_clocks, end):
         ("ONCE", "{a}other", 1000, "DEL", "{a}plain"),
         ("EVAL", script, 1, "{a}plain"),
         ("SORT", "{a}none", "BY", "{a}*"),
+        ("XAUTOCLAIM", "{a}log", "group", "consumer", 60_000, 0),
+        ("XCLAIM", "{a}log", "group", "consumer", 60_000, "1-1"),
         ("SCAN", 0),
         ("KEYS", "*"),
         ("RANDOMKEY",),

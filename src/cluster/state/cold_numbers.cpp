@@ -11,26 +11,37 @@ constexpr std::uint64_t kLastClockNumber = 725'811'840'000;
 static_assert((kLastClockNumber + 100'000 * kBallotsPerColdStart) * kMaxShards < 1ULL << 53);
 // A clock that is further behind the numbers, by 17 minutes, says nothing of those that the voters forgot.
 constexpr std::uint64_t kLongestLead = 100'000;
+constexpr std::uint64_t kStepWithoutClock = 10'000;  // It is under two minutes, so the clock catches up.
+constexpr std::uint64_t kUsualLead = 1000;           // Ten seconds, after a few cold renewals in a row.
+constexpr std::uint64_t kColdRenewalsMissed = 1000;
 
 std::uint64_t clock_number(std::uint64_t unix_ms) {
   return std::clamp(unix_ms / 10, kFirstClockNumber, kLastClockNumber);
+}
+
+bool is_behind(std::uint64_t unix_ms, std::uint64_t top, std::uint64_t lead) {
+  return clock_number(unix_ms) != unix_ms / 10 || clock_number(unix_ms) + lead < top;
 }
 
 }  // namespace
 
 std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
                                       Random& random) {
-  const std::uint64_t clock = clock_number(unix_ms);
-  const bool clock_is_of_use = clock == unix_ms / 10 && clock + kLongestLead >= top;
-  if (follows_clock(top, level) && clock_is_of_use && !QUORATE_BROKEN("D3_cold_by_clock"))
-    return next_open_number(std::max(clock, top + kLeastColdStep + random.below(kLeastColdStep)));
+  if (follows_clock(top, level) && !QUORATE_BROKEN("D3_cold_by_clock")) {
+    const std::uint64_t step = is_behind(unix_ms, top, kLongestLead) ? kStepWithoutClock : kLeastColdStep;
+    return next_open_number(std::max(clock_number(unix_ms), top + step + random.below(step)));
+  }
   return next_open_number(million_of(top) + kBallotsPerColdStart + random.below(kBallotsPerColdStart / 2));
 }
 
 std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
                                   Random& random) {
   const std::uint64_t clock = QUORATE_BROKEN("D3_clock") ? kFirstClockNumber : clock_number(unix_ms);
-  return std::max(clock, number_for_cold_renewal(top, level, unix_ms, random));
+  const std::uint64_t next = number_for_cold_renewal(top, level, unix_ms, random);
+  if (top < kFirstClockNumber || !is_behind(unix_ms, top, kUsualLead)) return std::max(clock, next);
+  // A clock is wrong, or once was. The other side's numbers lead it too, so only a margin can pass them.
+  const std::uint64_t step = follows_clock(top, level) ? kStepWithoutClock : kBallotsPerColdStart;
+  return next + kColdRenewalsMissed * 2 * step;
 }
 
 }  // namespace quorate::cluster

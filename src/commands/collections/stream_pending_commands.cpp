@@ -3,6 +3,7 @@
 
 #include "commands/collections/streams.h"
 #include "commands/families.h"
+#include "commands/unknown_time.h"
 
 namespace quorate::commands {
 namespace {
@@ -154,6 +155,7 @@ void xclaim(Call& call) {
   if (!min_idle) return;
   std::size_t options_at = 5;
   while (options_at < call.size() && parse_id(call[options_at])) ++options_at;
+  if (*min_idle > 0) require_time(call);
   Claim claim = {call, stream, *group, *min_idle};
   StreamId last_id;
   if (!read_claim_options(call, options_at, claim, last_id)) return;
@@ -169,6 +171,7 @@ void xclaim(Call& call) {
 void xautoclaim(Call& call) {
   constexpr std::int64_t kLooksPerClaim = 10;
   const auto min_idle = call.integer(4, "ERR Invalid min-idle-time argument for XAUTOCLAIM");
+  if (min_idle.value_or(0) > 0) require_time(call);
   const auto start = min_idle ? read_bound(call, 5, false) : std::nullopt;
   if (!start) return;
   std::optional<std::int64_t> count = 100;

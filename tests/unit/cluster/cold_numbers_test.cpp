@@ -39,6 +39,20 @@ TEST(ColdNumbers, NumbersRiseWhateverTheClockSays) {
   }
 }
 
+TEST(ColdNumbers, ARecoveryPassesRebootsThatItMissedAfterAClockWasAhead) {
+  Random random(4);
+  const std::uint64_t now_ms = kMillisAt2026 + kMillisPerYear;
+  for (const std::uint64_t ahead_ms : {60'000, 3'600'000, 86'400'000}) {
+    for (const ProtocolLevel level : {kSecondProtocolLevel, kThirdProtocolLevel}) {
+      const std::uint64_t seen = number_for_recovery(1, level, now_ms + ahead_ms, random);
+      std::uint64_t issued = seen;
+      for (int reboot = 0; reboot < 900; ++reboot)
+        issued = number_for_cold_renewal(issued, level, now_ms, random);
+      EXPECT_GT(number_for_recovery(seen, level, now_ms, random), issued) << ahead_ms;
+    }
+  }
+}
+
 TEST(ColdNumbers, AClusterThatWasNeverRecoveredKeepsShortEpochs) {
   Random random(3);
   EXPECT_EQ(
