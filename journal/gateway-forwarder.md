@@ -28,5 +28,6 @@ cluster tests, and now on a scenario too. One change is intended: errors are jud
 | As first split | 4,504 | 3,762 | |
 | With no call of `decide` for an untroubled request | 4,381, 4,383, 4,391 | 3,651, 3,651, 3,653 | |
 | With `clear()` for the last chain, and rare cases tested before their calls | 4,270, 4,275, 4,277 | 3,563, 3,571, 3,572 | 3,756, 3,759, 3,762 |
+| With the steps of a send and an answer inlined | 4,143, 4,144, 4,156 | 3,429, 3,436, 3,439 | 3,622, 3,628, 3,638 |
 
-Without Callgrind the machine was too loaded to show a difference. A request took 7.9, 10.9 and 11.3 µs before and 9.7, 9.9 and 11.3 after, and in pipelines of 16 it took 1.35, 1.44 and 1.71 µs before and 1.37, 1.43 and 1.46 after.
+Before that last step the versions were also timed without Callgrind, but the machine was too loaded to show a difference. A request took 7.9, 10.9 and 11.3 µs before and 9.7, 9.9 and 11.3 after, and in pipelines of 16 it took 1.35, 1.44 and 1.71 µs before and 1.37, 1.43 and 1.46 after.

@@ -159,7 +159,8 @@ void Answers::take_final(Request& request, std::string_view reply, bool after_me
 }
 
 // What a send has done at the shard, whether or not its reply goes to the client.
-void Answers::note_effects(const Request& request, std::string_view reply, bool after_messages, Instant now) {
+[[gnu::always_inline]] inline void Answers::note_effects(const Request& request, std::string_view reply,
+                                                         bool after_messages, Instant now) {
   const Command& command = request.command();
   const ShardIndex shard = request.last_send.shard;
   ClientOrder& order = request.origin->order;
@@ -176,7 +177,7 @@ void Answers::note_effects(const Request& request, std::string_view reply, bool 
   if (request.session) parts_.releases.note_delivery(request, reply.size());
 }
 
-void Answers::note_write(const Request& request, std::string_view reply) const {
+[[gnu::always_inline]] inline void Answers::note_write(const Request& request, std::string_view reply) const {
   const Request::LastSend& send = request.last_send;
   const Slot slot = request.command().slot;
   if (reply.starts_with('-') && found_no_memory(reply))
