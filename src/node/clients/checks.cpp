@@ -38,7 +38,7 @@ Verdict Checks::judge(const Offer& offer) {
   // clang-format off
   return first_objection<&Checks::check_output,
                          &Checks::check_protocol,
-                         &Checks::check_seat,
+                         &Checks::check_quota,
                          &Checks::check_withheld_messages,
                          &Checks::check_held_messages,
                          &Checks::check_publishing_order,
@@ -67,8 +67,8 @@ inline Verdict Checks::check_protocol(const Offer& offer) {
   return Refuse{.reason = Reason::kNotResp, .hangs_up = true};
 }
 
-inline Verdict Checks::check_seat(const Offer& offer) {
-  if (offer.client.seat == Connection::Seat::kOrdinary || clients_.may_run(offer.client, &offer.request))
+inline Verdict Checks::check_quota(const Offer& offer) {
+  if (offer.client.quota == Connection::Quota::kOrdinary || clients_.may_run(offer.client, &offer.request))
       [[likely]]
     return Run{};
   ++stats_.connections_rejected;

@@ -14,8 +14,8 @@ namespace quorate::node {
 namespace {
 
 constexpr std::size_t kMaxReservedDescriptors = 1024;  // For links, knocks and files.
-constexpr std::size_t kReservedSeats = 32;
-constexpr std::size_t kSeatsOnlyForTrials = 8;  // So that any user can log in, and claim its share.
+constexpr std::size_t kReservedConnections = 32;
+constexpr std::size_t kOnlyForTrials = 8;  // So that any user can log in, and claim its share.
 // Clients that have taken none of a large reply for this many seconds may together hold about this much.
 constexpr int kStalledAfterChecks = 2;
 constexpr std::size_t kLargeUnread = 1 << 20;
@@ -32,23 +32,23 @@ std::size_t Clients::limit() const {
   return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMaxReservedDescriptors));
 }
 
-std::size_t Clients::reserved_seats() const { return std::min(kReservedSeats, descriptors_ / 16); }
+std::size_t Clients::reserve_size() const { return std::min(kReservedConnections, descriptors_ / 16); }
 
-bool Clients::reserve_seat(Connection& client) {
-  const std::size_t taken = std::ranges::count(past_limit_, Connection::Seat::kReserved, &Connection::seat);
-  if (taken < reserved_seats()) client.seat = Connection::Seat::kReserved;
-  return taken < reserved_seats();
+bool Clients::admit_to_reserve(Connection& client) {
+  const std::size_t taken = std::ranges::count(past_limit_, Connection::Quota::kReserved, &Connection::quota);
+  if (taken < reserve_size()) client.quota = Connection::Quota::kReserved;
+  return taken < reserve_size();
 }
 
 bool Clients::make_room() {
-  if (has_ordinary_seat() || past_limit_.size() < reserved_seats() + kSeatsOnlyForTrials) return true;
+  if (is_below_limit() || past_limit_.size() < reserve_size() + kOnlyForTrials) return true;
   Connection* const oldest = longest_on_trial();
   if (oldest != nullptr && !may_run(*oldest, nullptr)) end_trial(*oldest);
   return oldest != nullptr;
 }
 
 Connection* Clients::longest_on_trial() const {
-  const auto found = std::ranges::find(past_limit_, Connection::Seat::kOnTrial, &Connection::seat);
+  const auto found = std::ranges::find(past_limit_, Connection::Quota::kOnTrial, &Connection::quota);
   return found == past_limit_.end() ? nullptr : *found;
 }
 
@@ -76,7 +76,7 @@ std::optional<ConnectionQuota::Use> Clients::use_of(std::uint64_t id) const {
   if (found == open_.end()) return std::nullopt;
   const Connection& client = *found->second;
   const bool taken = client.extras_or_null && !client.extras_or_null->share_of.empty();
-  if (client.seat != Connection::Seat::kOrdinary || !(client.authenticated || taken)) return std::nullopt;
+  if (client.quota != Connection::Quota::kOrdinary || !(client.authenticated || taken)) return std::nullopt;
   const bool in_use = client.state != Connection::State::kRunning || client.has_held_replies() ||
                       client.subscriptions || client.gateway;
   return ConnectionQuota::Use{taken ? client.extras_or_null->share_of : client.user->name,
@@ -84,7 +84,7 @@ std::optional<ConnectionQuota::Use> Clients::use_of(std::uint64_t id) const {
 }
 
 bool Clients::may_run(Connection& client, const commands::Prepared* request) {
-  if (!has_ordinary_seat()) {
+  if (!is_below_limit()) {
     if (may_run_past_limit(client, request)) return true;
     if (!client.authenticated || client.user->powerless) return false;
     const auto other = quota_.yield_to(client.id, client.user->name, open_,
@@ -93,7 +93,7 @@ bool Clients::may_run(Connection& client, const commands::Prepared* request) {
     client.extras().share_of = client.user->name;
     drop(*open_.at(*other));
   }
-  client.seat = Connection::Seat::kOrdinary;
+  client.quota = Connection::Quota::kOrdinary;
   std::erase(past_limit_, &client);
   return true;
 }
@@ -101,21 +101,21 @@ bool Clients::may_run(Connection& client, const commands::Prepared* request) {
 bool Clients::may_run_past_limit(Connection& client, const commands::Prepared* request) {
   using enum commands::Group;
   if (request == nullptr) return false;
-  if (client.seat == Connection::Seat::kReserved)
+  if (client.quota == Connection::Quota::kReserved)
     return !request->slot || request->command->has(commands::kAdmin);
   const commands::Command* const command = request->command;
   if (command == nullptr) return false;
   const bool operates = command->has(commands::kAdmin | commands::kOperates);
   if (operates && client.authenticated && request->fault == commands::Prepared::Fault::kNone &&
       executor_.permits(client, *request))
-    return reserve_seat(client);
+    return admit_to_reserve(client);
   return operates || command->has(commands::kNoAuth) || command->group == kCluster ||
          command->group == kServer;
 }
 
 void Clients::add(std::unique_ptr<Connection> client, Instant now) {
-  if (!has_ordinary_seat()) {
-    client->seat = Connection::Seat::kOnTrial;
+  if (!is_below_limit()) {
+    client->quota = Connection::Quota::kOnTrial;
     past_limit_.push_back(client.get());
   }
   ++stats_.connections_accepted;
@@ -129,7 +129,7 @@ void Clients::add(std::unique_ptr<Connection> client, Instant now) {
 void Clients::drop(Connection& client) {
   if (std::exchange(client.state, Connection::State::kClosed) == Connection::State::kClosed) return;
   client.close();
-  if (client.seat != Connection::Seat::kOrdinary) std::erase(past_limit_, &client);
+  if (client.quota != Connection::Quota::kOrdinary) std::erase(past_limit_, &client);
   counted_bytes_ -= std::exchange(client.counted_bytes, 0);
   dropped_.push_back(std::move(open_.extract(client.id).mapped()));
 }

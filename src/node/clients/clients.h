@@ -26,11 +26,11 @@ class Clients {
   // Whether add() may follow. Past the limit, this closes the connection that has been on trial longest.
   bool make_room();
   void add(std::unique_ptr<Connection> client, Instant now);
-  // For a client past the limit. It gets an ordinary seat if one is free or another user must give one up,
-  // and a reserved one for an operator's command that it has the right to run. A reserved seat serves no
+  // For a client past the limit. It gets an ordinary place if one is free or another user must give one up,
+  // and a reserved one for an operator's command that it has the right to run. A reserved place serves no
   // keys.
   bool may_run(Connection& client, const commands::Prepared* request);
-  bool reserve_seat(Connection& client);  // For one on trial. False if none is left.
+  bool admit_to_reserve(Connection& client);  // For one on trial. False if none is left.
   // Counts a connection that is about to be closed because the node is full, and tells it so.
   void turn_away(int socket, bool silently);
   const ById& all() const { return open_; }
@@ -59,9 +59,9 @@ class Clients {
   Instant tick(Instant now);
 
  private:
-  bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
+  bool is_below_limit() const { return open_.size() - past_limit_.size() < limit(); }
   bool may_run_past_limit(Connection& client, const commands::Prepared* request);
-  std::size_t reserved_seats() const;
+  std::size_t reserve_size() const;
   std::optional<ConnectionQuota::Use> use_of(std::uint64_t id) const;
   Connection* longest_on_trial() const;
   void end_trial(Connection& client);
@@ -78,7 +78,7 @@ class Clients {
   std::size_t descriptors_;
   std::uint64_t last_id_ = 0;
   ById open_;
-  std::vector<Connection*> past_limit_;  // Those with no ordinary seat, oldest first.
+  std::vector<Connection*> past_limit_;  // Those with no ordinary place, oldest first.
   std::vector<std::unique_ptr<Connection>> dropped_;
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
   Instant next_idle_check_{};

@@ -44,7 +44,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   };
   enum class Replies : std::uint8_t { kOn, kOff, kSkipNext, kSkipThis };
   // A few connections are let in past maxclients, for health checks and operators.
-  enum class Seat : std::uint8_t { kOrdinary, kOnTrial, kReserved };
+  enum class Quota : std::uint8_t { kOrdinary, kOnTrial, kReserved };
 
   // Output that is ready to leave, and waits for this node to learn whether its login still stands.
   struct Withheld {
@@ -68,7 +68,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::optional<std::uint64_t> login_check_position;
     Instant login_check_since;
     net::Linger linger;
-    std::string share_of;  // The user as whom it took another's seat, whoever it has become since.
+    std::string share_of;  // The user as whom it took another's place, whoever it has become since.
     std::string library_name;
     std::string library_version;
   };
@@ -98,7 +98,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool has_session = false;  // The executor knows it.
   bool tool =
       false;  // It has sent a QUORATE command, as an operator's tool does, and may wait for other nodes.
-  Seat seat = Seat::kOrdinary;
+  Quota quota = Quota::kOrdinary;
   LoginStake stake = LoginStake::kNone;  // Of its next request, and of its open transaction.
   serving::Need need;                    // While parked.
   resp::RequestParser parser;

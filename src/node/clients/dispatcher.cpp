@@ -73,7 +73,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     replies_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
     replies_.end_pipeline();
-    if (browses && consumed > 0 && client.seat == Connection::Seat::kOnTrial) clients_.reserve_seat(client);
+    if (browses && consumed > 0 && client.quota == Connection::Quota::kOnTrial)
+      clients_.admit_to_reserve(client);
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }
@@ -138,7 +139,7 @@ bool Dispatcher::forwards(Connection& client, const Prepared& request, std::stri
   const bool lists = request.command != nullptr && request.command->has(commands::kListsKeys);
   if ((replica_.leading() && !lists) || checks_.is_congested(client)) return false;
   LateAnswer answer;
-  if (lists && (client.seat == Connection::Seat::kOrdinary || clients_.may_run(client, &request)))
+  if (lists && (client.quota == Connection::Quota::kOrdinary || clients_.may_run(client, &request)))
     answer = list_keys(client, request, input.substr(0, size), now_);
   if (!answer && !replica_.leading()) answer = forward_reads(client, input, now_);
   if (!answer) return false;
