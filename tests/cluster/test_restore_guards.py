@@ -152,4 +152,7 @@ def test_a_restore_clears_a_recovered_mark_on_slots_that_have_left(make_cluster,
     wait_until(recovered)
     cluster.wait_healthy()
     cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
-    assert cluster.primary(0).call("SCAN", 0) == ["0", []]
+    cursor = None
+    while cursor != "0":  # The later pages are those of the slots that have left.
+        cursor, keys = cluster.primary(0).call("SCAN", cursor or 0)
+        assert keys == []
