@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "commands/arguments.h"
+#include "resp/request_parser.h"
 #include "resp/writer.h"
 
 namespace quorate::commands {
