@@ -8,7 +8,7 @@
 #include <array>
 
 #include "base/check.h"
-#include "net/openssl.h"
+#include "os/openssl.h"
 
 namespace quorate::net {
 namespace {
@@ -19,13 +19,14 @@ const unsigned char* bytes_of(std::string_view text) {
 
 std::shared_ptr<EVP_MAC_CTX> context_for(const std::string& key) {
   EVP_MAC* const algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
-  require_openssl(algorithm != nullptr, "HMAC");
+  os::require_openssl(algorithm != nullptr, "HMAC");
   std::shared_ptr<EVP_MAC_CTX> context(EVP_MAC_CTX_new(algorithm), EVP_MAC_CTX_free);
   EVP_MAC_free(algorithm);
   std::string digest = "SHA256";
   const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
                               OSSL_PARAM_construct_end()};
-  require_openssl(EVP_MAC_init(context.get(), bytes_of(key), key.size(), parameters.data()) == 1, "SHA-256");
+  os::require_openssl(EVP_MAC_init(context.get(), bytes_of(key), key.size(), parameters.data()) == 1,
+                      "SHA-256");
   return context;
 }
 

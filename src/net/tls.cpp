@@ -10,7 +10,7 @@
 #include <stdexcept>
 #include <utility>
 
-#include "net/openssl.h"
+#include "os/openssl.h"
 #include "os/socket.h"
 
 namespace quorate::net {
@@ -173,7 +173,7 @@ TlsContext::TlsContext(TlsFiles files)
       file_stamps_(stamps_of(files_)),
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   const auto& [certificate, key, authority] = files_;
-  require_openssl(context_ != nullptr, "TLS");
+  os::require_openssl(context_ != nullptr, "TLS");
   ERR_clear_error();
   SSL_CTX* const context = context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);

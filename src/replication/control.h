@@ -67,6 +67,7 @@ struct View {
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
   bool contested = false;  // A copy outside `in_sync` may take over, so the voters confirm each round (S19).
+  bool encrypts_ring = false;  // No node can go back to a release that reads only plain rings.
 
   friend bool operator==(const View&, const View&) = default;
 };

@@ -310,11 +310,14 @@ void Copy::log_commit(Instant now) {
   logged_commit_ = mark;
   log::encode_head(head_, log::Appended{mark}, 0);
   disk_.append(head_, {});
+  if (!identity_.syncs) disk_.keep();
 }
 
 void Copy::write(const log::Record& record, std::string_view bytes, const Backlog::Chunk& owner) {
   log::encode_head(head_, record, bytes.size());
   log_end_ = disk_.append(head_, bytes, owner);
+  // Keeping costs a pass over the bytes, and most batches that will be synced never need it.
+  if (!identity_.syncs || !std::holds_alternative<log::Appended>(record)) disk_.keep();
 }
 
 LogMark Copy::flush(bool sync) {
@@ -347,6 +350,7 @@ bool Copy::follow_rule(AckAfter rule) {
   if (syncs == identity_.syncs) return false;
   flush(false);
   identity_.syncs = syncs;
+  disk_.set_ring_dispensable(false);
   write(log::Syncs{syncs});
   const LogMark end = flush(true);
   if (syncs) marked_at_ = end;

@@ -118,7 +118,7 @@ class Copy {
   bool unmarked() const { return !identity_.syncs || disk_.synced() < marked_at_; }
   // How much of the log may be acknowledged with no sync: what is in the ring, once that mark is durably
   // clear.
-  LogMark acknowledgeable() const { return disk_.synced() < unmarked_at_ ? LogMark() : disk_.kept(); }
+  LogMark acknowledgeable() { return disk_.synced() < unmarked_at_ ? LogMark() : disk_.keep(); }
   // Each flushes, adds its mark and starts a sync.
   LogMark mark_alone(PauseId id);
   LogMark mark_stopped();

@@ -76,8 +76,13 @@ class Disk {
   virtual LogMark append(std::string_view head, std::string_view body,
                          const std::shared_ptr<char[]>& owner) = 0;
   LogMark append(std::string_view head, std::string_view body) { return append(head, body, nullptr); }
-  // Records up to here outlive the process. It trails the end only while some wait for room in the ring.
-  virtual LogMark kept() const = 0;
+  // Makes the records so far outlive the process, and returns how far they do. That trails the end while some
+  // wait for room in the ring, or for the ring's key to be saved. Records that nobody keeps may be lost.
+  virtual LogMark keep() = 0;
+  // From now on, later records can be read from the ring only with the folder. It needs protocol level 3.
+  virtual void encrypt_ring() = 0;
+  // Says whether the synced log has every write that this copy will have acknowledged.
+  virtual void set_ring_dispensable(bool dispensable) = 0;
   // Records up to here outlive the machine's power.
   virtual LogMark synced() const = 0;
   virtual void request_sync() = 0;

@@ -83,7 +83,9 @@ class SharedMemory {
 
   // A zeroed region, which stays mapped while this object lives.
   virtual std::span<char> create(RingId ring, std::size_t size) = 0;
-  // A hint that megabytes at a time will go from that region to a file. It may take milliseconds.
+  // The same, but no other process sees it, and it ends with this one.
+  virtual std::span<char> create_private(std::size_t size) = 0;
+  // A hint that megabytes at a time will go from the private region to a file. It may take milliseconds.
   virtual void expect_heavy_use() {}
   // What a dead run left in its region, or nothing if there is no such region.
   virtual std::string read(RingId ring) = 0;

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/testing.h"
-#include "storage/ring.h"
+#include "storage/shared_ring.h"
 
 namespace quorate::storage {
 
@@ -20,7 +20,7 @@ LogReader::LogReader(FileSystem& files, SharedMemory& memory, std::uint64_t star
     if (earlier_rings_.contains(ring)) continue;
     // A run that died before it had synced anything has acknowledged nothing.
     std::string region = memory.read(ring);
-    if (Ring(region).synced() == 0) {
+    if (SharedRing(region).synced() == 0) {
       memory.remove(ring);
     } else {
       earlier_rings_.insert(ring);
@@ -116,7 +116,7 @@ void LogReader::reach_end_of_files() {
   // Whatever calls this part synced shows that the damage is no torn tail.
   const std::uint64_t synced = furthest_synced();
   std::string own_ring = memory_.read(live_.back().ring);
-  const std::uint64_t ring_synced = Ring(own_ring).synced();
+  const std::uint64_t ring_synced = SharedRing(own_ring).synced();
   gapless_ = synced <= files_end_ && !blocks_->missing();
   if (!gapless_) {
     note_damage(fmt::format("{} is damaged or cut short at byte {}", live_[index_].name(), block_at_),
@@ -131,15 +131,17 @@ void LogReader::reach_end_of_files() {
   // Any surviving ring exposes a folder that was put back from an older copy.
   for (const RingId ring : earlier_rings_) {
     std::string region = memory_.read(ring);
-    if (Ring(region).synced() > position_) gapless_ = false;
+    if (SharedRing(region).synced() > position_) gapless_ = false;
   }
   if (!gapless_) QUORATE_PROBE("log_gap");
 
   // A run that died before its first block was written has left the run before it in charge.
   const bool segment_is_empty = files_end_ == live_[index_].start && index_ > 0;
   stage_ = Stage::kRing;
+  RingKey key(files_);
   for (const RingId ring : {live_[index_].ring, segment_is_empty ? live_[index_ - 1].ring : RingId()}) {
-    std::optional<std::string> rest = ring ? Ring::remainder(memory_.read(ring), position_) : std::nullopt;
+    std::optional<std::string> rest =
+        ring ? SharedRing::remainder(memory_.read(ring), position_, key, ring) : std::nullopt;
     if (!rest) continue;
     if (!rest->empty()) QUORATE_PROBE("log_completed_from_ring");
     old_ring_ = ring;

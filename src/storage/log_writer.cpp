@@ -15,7 +15,9 @@ LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& opt
       options_(options),
       signals_(signals),
       ring_id_(ring),
-      ring_(memory.create(ring, Ring::kHeaderBytes + options.ring_bytes)) {}
+      key_(files),
+      shared_(memory.create(ring, SharedRing::kHeaderBytes + options.ring_bytes)),
+      ring_(memory.create_private(options.ring_bytes)) {}
 
 void LogWriter::start(const LogResumption& resumption) {
   segments_.emplace(files_, options_, resumption, ring_id_);
@@ -24,6 +26,7 @@ void LogWriter::start(const LogResumption& resumption) {
   started_at_ = resumption.segment.start;
   end_ = resumption.segment.start + resumption.carried.size();
   ring_.start_at(end_);
+  shared_.start_at(end_);
 }
 
 std::uint64_t LogWriter::append(std::string_view head, std::string_view body,
@@ -33,7 +36,7 @@ std::uint64_t LogWriter::append(std::string_view head, std::string_view body,
   QUORATE_CHECK(prefix.size() + size <= ring_.capacity() * 3 / 4);
   end_ += prefix.size() + size;
   refill_ring();
-  if (!overflow_.empty() || !ring_.push({prefix, head, body})) {
+  if (!overflow_.empty() || !push({prefix, head, body})) {
     QUORATE_PROBE("ring_full");
     const std::string_view copied = owner ? "" : body;
     overflow_.push_back({std::string(prefix).append(head).append(copied), body.substr(copied.size()), owner});
@@ -42,8 +45,33 @@ std::uint64_t LogWriter::append(std::string_view head, std::string_view body,
   return end_;
 }
 
+bool LogWriter::push(std::initializer_list<std::string_view> parts) {
+  const std::optional<std::uint64_t> end = ring_.stage(parts);
+  if (!end) return false;
+  shared_.extend(ring_, *end);
+  ring_.advance_to(*end);
+  return true;
+}
+
+// Until the key is in the folder, only a sync can keep a record.
+std::uint64_t LogWriter::keep() {
+  if (!shared_.encrypted()) return ring_.head();
+  if (!key_.saved()) {
+    sync_wanted_ = end_;
+    return std::max(shared_.kept(), synced());
+  }
+  if (!QUORATE_BROKEN("S14_ring_not_kept")) shared_.keep(ring_, key_, ring_id_);
+  return ring_.head();
+}
+
+void LogWriter::encrypt_ring() {
+  if (!segments_ || shared_.encrypted()) return;
+  shared_.encrypt(key_, ring_id_);
+  if (!key_.saved()) signals_.wake_log();
+}
+
 void LogWriter::refill_ring() {
-  while (!overflow_.empty() && ring_.push({overflow_.front().copied, overflow_.front().shared}))
+  while (!overflow_.empty() && push({overflow_.front().copied, overflow_.front().shared}))
     overflow_.pop_front();
 }
 
@@ -93,7 +121,7 @@ void LogWriter::hand_to_thread() {
 }
 
 void LogWriter::note_synced(std::uint64_t position) {
-  ring_.set_synced(position);
+  shared_.note_synced(position);
   ring_.free_to(position);
   synced_ = position;
   if (snapshot_waits_.exchange(false)) signals_.wake_snapshot();
@@ -130,8 +158,18 @@ void LogWriter::step() {
     writer_ = Writer::kNone;
     signals_.wake_data();
   }
+  if (shared_.encrypted() && !key_.saved()) save_key();
   if (!forget_rings_.exchange(false)) return;
   for (const RingId ring : earlier_rings_) memory_.remove(ring);
+}
+
+void LogWriter::save_key() {
+  try {
+    key_.save();
+    signals_.wake_data();
+  } catch (const std::system_error&) {
+    QUORATE_PROBE("ring_key_not_saved");  // The next step tries again.
+  }
 }
 
 void LogWriter::write_until_room() {

@@ -1,7 +1,8 @@
 // Carries the log from the data thread, through the ring, to its segments.
 //
-// Records stay in the ring until they are durable. One write is under way at a time, and takes all that has
-// gathered. The data thread starts it: by itself if that cannot block, and otherwise on the log's thread.
+// Records stay in the ring until they are durable. The ring is private, and a SharedRing has what must
+// outlive the process. One write is under way at a time, and takes all that has gathered. The data thread
+// starts it: by itself if that cannot block, and otherwise on the log's thread.
 #pragma once
 
 #include <atomic>
@@ -10,6 +11,7 @@
 
 #include "storage/ring.h"
 #include "storage/segment_writer.h"
+#include "storage/shared_ring.h"
 #include "storage/store.h"
 
 namespace quorate::storage {
@@ -24,7 +26,9 @@ class LogWriter {
   void start(const LogResumption& resumption);
   std::uint64_t append(std::string_view head, std::string_view body, const std::shared_ptr<char[]>& owner);
   std::uint64_t end() const { return end_; }
-  std::uint64_t kept() const { return overflow_.empty() ? end_ : ring_.head(); }
+  std::uint64_t keep();
+  void encrypt_ring();
+  void set_ring_dispensable(bool dispensable) { shared_.set_dispensable(dispensable); }
   std::uint64_t overhead() const { return segments_ ? segments_->overhead() : 0; }
   void request_sync();
   void begin_turn();
@@ -56,12 +60,14 @@ class LogWriter {
     std::shared_ptr<char[]> owner;
   };
 
+  bool push(std::initializer_list<std::string_view> parts);
   void refill_ring();
   bool filling() const { return ring_.head() - ring_.tail() >= ring_.capacity() / 4; }
   void begin_write();
   void poll_write();
   void hand_to_thread();
   void write_until_room();
+  void save_key();
   void note_synced(std::uint64_t position);
   void set_failure(std::string why);
 
@@ -70,6 +76,8 @@ class LogWriter {
   const Options& options_;
   const Signals& signals_;
   const RingId ring_id_;
+  RingKey key_;
+  SharedRing shared_;
   Ring ring_;
   std::set<RingId> earlier_rings_;  // Fixed once started,
   std::uint64_t started_at_ = 0;    // and so is this.

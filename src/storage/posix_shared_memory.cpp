@@ -10,7 +10,9 @@
 
 #include "base/check.h"
 #include "os/pages.h"
+#include "os/whole_file.h"
 #include "storage/posix_file.h"
+#include "storage/shared_ring.h"
 
 namespace quorate::storage {
 namespace {
@@ -65,8 +67,21 @@ void shrink_if_dead(const std::filesystem::path& path, const os::Fd& fd) {
   }
 }
 
-void* map(void* at, std::size_t size, int access, int flags, int fd, const std::string& doing) {
-  void* const start = ::mmap(at, size, access, flags, fd, 0);
+bool is_dispensable(const os::Fd& fd) {
+  alignas(std::uint64_t) std::array<char, SharedRing::kHeaderBytes> header{};
+  return ::pread(fd.get(), header.data(), header.size(), kOwnerBytes) > 0 && SharedRing(header).dispensable();
+}
+
+bool folder_is_gone(const std::string& folder, std::string_view node) {
+  try {
+    return !os::read_file_if_present(folder + "/node-id").value_or("").starts_with(node);
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+void* map(std::size_t size, int flags, int fd, const std::string& doing) {
+  void* const start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, fd, 0);
   os::checked(start == MAP_FAILED ? -1 : 0, doing);
   return start;
 }
@@ -85,17 +100,36 @@ PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const st
 }
 
 PosixSharedMemory::~PosixSharedMemory() {
-  if (!reserved_.empty()) ::munmap(reserved_.data(), reserved_.size());
+  for (const std::span<char> region : {mapping_, reserved_}) {
+    if (!region.empty()) ::munmap(region.data(), region.size());
+  }
 }
 
 std::filesystem::path PosixSharedMemory::path_of(RingId ring) const {
   return ring_folder_ / fmt::format("{}{:016x}", kPrefix, ring.value);
 }
 
+// A folder that is not in sight may have been moved, or be in another container.
+void PosixSharedMemory::tidy_orphans() const {
+  for_each_own(ring_folder_, [&](const std::filesystem::path& path, const os::Fd& fd) {
+    if (!holds_a_log(fd) || !run_is_dead(fd)) return;
+    const std::string owner = owner_of(fd) + '\0' + '\0';
+    const std::string folder = owner.c_str();
+    const std::string_view node = &owner[folder.size() + 1];
+    if (owner_.ends_with(node) || !folder_is_gone(folder, node)) return;
+    if (is_dispensable(fd)) {
+      ::unlink(path.c_str());
+    } else {
+      shrink_if_dead(path, fd);
+    }
+  });
+}
+
 std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
   QUORATE_CHECK(mapping_.empty() && owner_.size() <= kOwnerBytes);
   const std::filesystem::path path = path_of(ring);
   const std::string doing = fmt::format("making a ring of {} bytes at {}", size, path.string());
+  if (size > kOwnerBytes) tidy_orphans();
   const os::Fd fd = open_file(path, O_RDWR | O_CREAT | O_EXCL);
   ring_ = ring;
   try {
@@ -109,12 +143,7 @@ std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
       os::checked(reserve(), doing);
     }
     os::checked(::pwrite(fd.get(), owner_.data(), owner_.size(), 0), doing);
-    // Only a mapping that begins at a huge page can be moved onto such pages.
-    std::size_t room = kOwnerBytes + size + os::kHugePageBytes;
-    void* start = map(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, doing);
-    reserved_ = {static_cast<char*>(start), room};
-    std::align(os::kHugePageBytes, kOwnerBytes + size, start, room);
-    map(start, kOwnerBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd.get(), doing);
+    void* const start = map(kOwnerBytes + size, MAP_SHARED, fd.get(), doing);
     mapping_ = {static_cast<char*>(start), kOwnerBytes + size};
   } catch (const std::system_error&) {
     ::unlink(path.c_str());
@@ -123,10 +152,20 @@ std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
   return mapping_.subspan(kOwnerBytes);
 }
 
+// Only a mapping that begins at a huge page can be moved onto such pages.
+std::span<char> PosixSharedMemory::create_private(std::size_t size) {
+  QUORATE_CHECK(reserved_.empty());
+  std::size_t room = size + os::kHugePageBytes;
+  void* start = map(room, MAP_PRIVATE | MAP_ANONYMOUS, -1, fmt::format("making a ring of {} bytes", size));
+  reserved_ = {static_cast<char*>(start), room};
+  private_ = {static_cast<char*>(std::align(os::kHugePageBytes, size, start, room)), size};
+  return private_;
+}
+
 // The kernel pins each page that a direct write takes from the ring, which is cheaper for a few large ones.
 void PosixSharedMemory::expect_heavy_use() {
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, which a kernel before 6.1 refuses.
-  ::madvise(mapping_.data(), mapping_.size() - mapping_.size() % os::kHugePageBytes, kCollapse);
+  ::madvise(private_.data(), private_.size() - private_.size() % os::kHugePageBytes, kCollapse);
 }
 
 std::string PosixSharedMemory::read(RingId ring) {

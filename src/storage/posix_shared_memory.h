@@ -1,7 +1,7 @@
 // Rings as files on tmpfs. Each is locked while its run lives, and begins with its owner: the path of the
 // node's folder and the node's id. Nodes in different containers may share a ring folder and even a path, so
-// a node takes for its own only a ring that has both, or that its log names. It removes none that has another
-// path.
+// a node takes for its own only a ring that has both, or that its log names. Of the others, it removes only a
+// dead one that calls itself dispensable, and whose folder is not in sight.
 #pragma once
 
 #include <filesystem>
@@ -21,6 +21,7 @@ class PosixSharedMemory final : public SharedMemory {
   ~PosixSharedMemory() override;
 
   std::span<char> create(RingId ring, std::size_t size) override;
+  std::span<char> create_private(std::size_t size) override;
   void expect_heavy_use() override;
   std::string read(RingId ring) override;
   std::vector<RingId> list() override;
@@ -28,13 +29,15 @@ class PosixSharedMemory final : public SharedMemory {
 
  private:
   std::filesystem::path path_of(RingId ring) const;
+  void tidy_orphans() const;
 
   const std::filesystem::path ring_folder_;
   const std::string owner_;
   RingId ring_;  // This run's.
   os::Fd lock_;
+  std::span<char> mapping_;
   std::span<char> reserved_;
-  std::span<char> mapping_;  // Within that.
+  std::span<char> private_;  // Within that.
 };
 
 // Counts this user's nodes that are running with their rings in a folder, whatever their cluster. Other

@@ -56,7 +56,9 @@ class Store::Parts final : public replication::Disk {
                  const std::shared_ptr<char[]>& owner) override {
     return LogMark(log.append(head, body, owner));
   }
-  LogMark kept() const override { return LogMark(log.kept()); }
+  LogMark keep() override { return LogMark(log.keep()); }
+  void encrypt_ring() override { log.encrypt_ring(); }
+  void set_ring_dispensable(bool dispensable) override { log.set_ring_dispensable(dispensable); }
   void begin_turn() override { log.begin_turn(); }
   Instant end_turn(Instant now) override {
     if (appending_ && gauge_.becomes_due(log.end() + log.overhead(), now)) signals_.wake_snapshot();

@@ -120,6 +120,35 @@ def test_nodes_that_cannot_see_each_others_folders_keep_their_rings(rings, make_
     assert cluster.call("GET", "hold") == "12.50"
 
 
+@pytest.mark.parametrize("rules", ["disk", "memory", "disk memory", "memory disk"])
+def test_deleted_folders_leave_nothing_readable_in_shared_memory(rules, rings, make_cluster):
+    first, *later = rules.split()
+    cluster = make_cluster(shards=1, ring_folder=rings, ack_after=first)
+
+    def readable():
+        return [ring.name for ring in rings.iterdir() if b"passport" in ring.read_bytes()]
+
+    for rule in [first, *later]:
+        for node in cluster.nodes:
+            assert node.call("CONFIG", "SET", "ack-after", rule) == "OK"
+        wait_until(lambda rule=rule: cluster.status()["shards"][0]["ack_after"] == rule, "the rule to hold")
+        for number in range(10):
+            assert cluster.call("SET", f"passport:{number}", "passport") == "OK"
+            assert not readable()
+    cluster.kill()
+    assert not readable()
+    left = [ring for ring in rings.iterdir() if ring.stat().st_size > 1 << 20]
+    assert len(left) == 3
+    for node in cluster.nodes:
+        shutil.rmtree(node.dir)
+
+    make_cluster(shards=1, replicas=0, ring_folder=rings)
+    if rules.endswith("disk"):
+        assert not any(ring.exists() for ring in left)
+    else:  # The folders may only have been moved, and then these have acknowledged writes.
+        assert all(ring.stat().st_blocks * 512 <= 32 << 10 for ring in left)
+
+
 def test_a_ring_folder_that_would_outlive_a_power_cut_is_refused(make_cluster):
     with tempfile.TemporaryDirectory(dir="/var/tmp") as on_disk:
         (node, *_) = make_cluster(shards=1, start=False, ring_folder=on_disk).nodes

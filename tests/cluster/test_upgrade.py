@@ -159,6 +159,24 @@ def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, 
     cluster.wait_identical()
 
 
+def test_a_killed_shard_goes_back_to_the_earlier_release_with_the_writes_in_its_rings(make_cluster):
+    cluster = make_cluster(shards=2, ack_after="memory", start=False)
+    for runner in (cluster, *cluster.nodes):
+        runner.program = OLD
+    cluster.start()
+    cluster.create(2, 2)
+    nodes = cluster.copies(0)
+    for turn, program in enumerate([NEW, OLD, NEW, OLD]):
+        keys = [f"fare:{turn}:{number}" for number in range(20)]
+        assert {cluster.call("SET", key, key) for key in keys} == {"OK"}
+        cluster.kill(nodes)
+        for node in nodes:
+            node.program = program
+        cluster.start(nodes)
+        cluster.wait_healthy()
+        assert [cluster.call("GET", key) for key in keys] == keys
+
+
 def test_a_program_below_the_level_in_force_is_refused_and_told_why(make_cluster):
     cluster = make_cluster(shards=1, start=False)
     for node in cluster.nodes:

@@ -214,6 +214,10 @@ std::span<char> Mount::Memory::create(storage::RingId ring, std::size_t size) {
   return *mapped_.emplace_back(rings_[ring] = std::make_shared<std::string>(size, '\0'));
 }
 
+std::span<char> Mount::Memory::create_private(std::size_t size) {
+  return *mapped_.emplace_back(std::make_shared<std::string>(size, '\0'));
+}
+
 std::string Mount::Memory::read(storage::RingId ring) { return rings_.contains(ring) ? *rings_[ring] : ""; }
 
 std::vector<storage::RingId> Mount::Memory::list() {

@@ -87,6 +87,7 @@ class Mount final : public storage::FileSystem {
     Memory(Rings& rings, const bool& attached) : rings_(rings), attached_(attached) {}
 
     std::span<char> create(storage::RingId ring, std::size_t size) override;
+    std::span<char> create_private(std::size_t size) override;
     std::string read(storage::RingId ring) override;
     std::vector<storage::RingId> list() override;
     void remove(storage::RingId ring) override;

@@ -348,6 +348,12 @@ void read_and_lose_power(Story& story, const Nodes& copies) {
   story.heal();
 }
 
+void a_shard_is_killed_with_a_write_in_its_rings_alone() {
+  Story story(with_memory_acks({.shards = 5}));
+  for (const NodeNumber node : write_while_disks_hang(story)) story.kill(node);
+  story.heal();
+}
+
 void an_unsynced_write_is_read() {
   Story story({.shards = 5});
   read_and_lose_power(story, write_while_disks_hang(story));
@@ -610,6 +616,7 @@ const std::map<std::string, Telling> kStories{
     {"S13_doubtful", {both_voters_of_an_eviction_lose_their_tables, "a stale read"}},
     {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, kLostWrite}},
     {"S14_ack_before_log", {power_fails_while_every_disk_hangs, kLostWrite}},
+    {"S14_ring_not_kept", {a_shard_is_killed_with_a_write_in_its_rings_alone, kLostWrite}},
     {"S14_hold", {the_last_copy_loses_power_before_its_mark_is_synced, "a shard stays down"}},
     {"S14_mark", {the_last_copy_comes_back_from_before_its_mark, kLostWrite}}};
 

@@ -33,7 +33,9 @@ class MockDisk : public Disk {
   MOCK_METHOD(Instant, end_turn, (Instant), (override));
   MOCK_METHOD(LogMark, append, (std::string_view, std::string_view, const std::shared_ptr<char[]>&),
               (override));
-  MOCK_METHOD(LogMark, kept, (), (const, override));
+  MOCK_METHOD(LogMark, keep, (), (override));
+  MOCK_METHOD(void, encrypt_ring, (), (override));
+  MOCK_METHOD(void, set_ring_dispensable, (bool), (override));
   MOCK_METHOD(LogMark, synced, (), (const, override));
   MOCK_METHOD(void, request_sync, (), (override));
   MOCK_METHOD(std::string, failure, (), (const, override));

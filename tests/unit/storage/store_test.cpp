@@ -299,7 +299,7 @@ TEST_F(StoreTest, RecordsWaitForRoomInTheRing) {
   restart();
   replication::LogMark end;
   for (int i = 0; i < 20; ++i) end = disk().append(std::string(1000, static_cast<char>('a' + i)), {});
-  EXPECT_LT(disk().kept(), end);
+  EXPECT_LT(disk().keep(), end);
   append_synced("last");
   restart();
   ASSERT_EQ(records_.size(), 21);
@@ -395,6 +395,56 @@ TEST_F(StoreTest, ARingKeepsNoRecordThatIsSynced) {
   const std::string ring = *os::read_file_if_present(fs::directory_iterator(rings())->path());
   EXPECT_THAT(ring, testing::HasSubstr("unsynced"));
   EXPECT_EQ(ring.find(std::string(8, 's')), std::string::npos);
+}
+
+TEST_F(StoreTest, AnEncryptedRingShowsNothingAndCompletesTheLog) {
+  std::vector<std::string> all;
+  for (int run = 0; run < 20; ++run) {
+    restart();
+    ASSERT_EQ(records_, all);
+    ASSERT_TRUE(loaded_.complete || run == 0);
+    append_synced(all.emplace_back(333 + run, 's'));
+    disk().append(all.emplace_back("plain"), {});
+    disk().encrypt_ring();
+    if (run % 2 == 0) append_synced(all.emplace_back("never kept"));
+    for (const int size : {700, 901}) {
+      const replication::LogMark end = disk().append(all.emplace_back(size + run, 'u'), {});
+      ASSERT_EQ(disk().keep(), end);
+    }
+    EXPECT_EQ(os::read_file_if_present(fs::directory_iterator(rings())->path())->find("uuuuuuuu"),
+              std::string::npos);
+    disk().append("lost, since nobody kept it", {});
+  }
+}
+
+TEST_F(StoreTest, AnEncryptedRingProvesNothingWithAnotherKey) {
+  restart();
+  disk().encrypt_ring();
+  append_synced("a");
+  disk().append("b", {});
+  disk().keep();
+  flip(folder() / "ring-key", 3);
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a"));
+  EXPECT_FALSE(loaded_.complete);
+}
+
+TEST_F(StoreTest, OnlyASyncKeepsARecordWhileTheKeyCannotBeSaved) {
+  restart();
+  fs::create_symlink("nowhere/key", folder() / "ring-key");
+  disk().encrypt_ring();
+  const replication::LogMark first = disk().append("a", {});
+  EXPECT_LT(disk().keep(), first);
+  turn();
+  EXPECT_EQ(disk().keep(), first);
+
+  const replication::LogMark second = disk().append("b", {});
+  EXPECT_EQ(disk().keep(), first);
+  fs::remove(folder() / "ring-key");
+  store_->write_log();
+  EXPECT_EQ(disk().keep(), second);
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "b"));
 }
 
 TEST_F(StoreTest, RingsDoNotPileUp) {

@@ -7,7 +7,7 @@
 #include <stdexcept>
 #include <string_view>
 
-namespace quorate::net {
+namespace quorate::os {
 
 inline void require_openssl(bool allowed, std::string_view what) {
   if (allowed) return;
@@ -17,4 +17,4 @@ inline void require_openssl(bool allowed, std::string_view what) {
       what));
 }
 
-}  // namespace quorate::net
+}  // namespace quorate::os
