@@ -36,6 +36,9 @@ Three more holes came to light on the way.
 | Forgetting the dead hosts, as the manual advises, made a cluster of one host, which followed its wrong clock at once | Forgotten hosts still count, until `quorate trust-clock` |
 | The first tests lost their keys with the fix too. Their saved maps still showed one host, as in the window described above | A node saves its map at once when it learns of a second host |
 
+At first a node also made that save while it was still joining, which is needless, since it saves its map once it has joined. The extra save changed the simulator's timing, and
+`Sickness.ASickPrimaryIsReplacedAndComesBack` then took 0.595 s against its limit of 0.5 s, for a lossy primary with seed 4. So that limit does not hold for every order of events. The cause was not traced.
+
 **Cost.** After its last host reboots, a cluster refuses deadlines until a person or another host acts, even if the clock is right.
 
 **Tests.** The last five in `tests/cluster/test_clocks.py`. The simulator has no wall clocks, so this rule has no story.
