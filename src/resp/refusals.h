@@ -238,8 +238,7 @@ inline constexpr RefusalRow kRefusals[] = {
     {kOperatorUnproven, kConnection, Ran::kNo, Remedy::kRetry,
      "TRYAGAIN This node is out of touch with the cluster, and cannot tell whether your login still stands. "
      "Run quorate status or quorate recover with --cluster-secret-file FILE, or run it on this node's "
-     "machine "
-     "as root or as the node's user"},
+     "machine as root or as the node's user"},
     {kTimeUnknown, kKeys, Ran::kNo, Remedy::kRetry,
      "TRYAGAIN The command reads or sets a deadline, and this host's clock is unchecked; start another host, "
      "or see quorate trust-clock"},

@@ -61,26 +61,32 @@ bool Departure::waiting_can_help(ShardId shard) const {
     return map_.self().activity == NodeEntry::Activity::kLoading ||
            condition_of(map_, record).state != Condition::State::kDown;
   }
-  // With no replicas, no node will come back to share the shard, and no other shard can lend a copy.
-  return map_.copies() > 1 || std::ranges::any_of(map_.nodes(), [&](const NodeEntry& node) {
-           return node.staying() && node.shard.value_or(shard) == shard;
-         });
+  // With no replicas, no other shard can lend a copy. It takes a spare, though that may be away for now.
+  return map_.copies() > 1 || record.in_sync.size() > 1 ||
+         std::ranges::any_of(map_.nodes(), [&](const NodeEntry& node) { return !map_.recorded(node.id); });
 }
 
 void Departure::say(const Need& need) {
-  const std::string who =
-      need.kind == Need::Kind::kCopy ? fmt::format("shard {}", need.shard.value) : "a majority of the voters";
-  const Vitals::Problem problem{"needed",
-                                fmt::format("was told to stop, but {} {}. It keeps serving until it can be "
-                                            "spared; SIGINT stops it at once",
-                                            who, log_words::kIsNeeded)};
+  const bool as_copy = need.kind == Need::Kind::kCopy;
+  const Vitals::Problem problem{
+      std::string(as_copy ? "needed" : Vitals::kNeededVote),
+      fmt::format("was told to stop, but {} {}. It keeps serving until it can be spared; SIGINT stops it "
+                  "at once",
+                  as_copy ? fmt::format("shard {}", need.shard.value) : "a majority of the voters",
+                  log_words::kIsNeeded)};
   if (std::exchange(problem_, problem) != problem)
     log_.add({.kind = EventKind::kLeave, .text = "this node " + problem.text, .node = map_.id});
 }
 
 std::optional<bool> Departure::progress() {
   if (!map_.self().leaving) return std::nullopt;  // Its entry follows in this pass.
-  if (std::ranges::none_of(map_.nodes(), runs_on)) return true;
+  if (std::ranges::none_of(map_.nodes(), runs_on)) {
+    all_leaving_since_ = std::min(all_leaving_since_, timers_.now());
+    if (map_.nodes().size() == 1 || timers_.reached_or_wake(all_leaving_since_ + timing_.leave_last_look))
+      return true;
+    return std::nullopt;
+  }
+  all_leaving_since_ = kNever;
   if (!others_stay()) return map_.cluster_stopping();
 
   // No record changes while the signal may still be on its way to the other nodes.

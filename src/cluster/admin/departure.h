@@ -50,6 +50,7 @@ class Departure {
   bool draining_ = false;
   Instant began_ = kNever;
   Instant drained_from_ = kNever;  // When the stop turned into a drain.
+  Instant all_leaving_since_ = kNever;
   Instant ended_ = kNever;
   Instant company_at_{};  // When a node that is not stopping was last heard.
   Instant next_probe_{};

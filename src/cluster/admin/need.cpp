@@ -14,16 +14,22 @@ std::optional<ShardId> shard_that_counts_on(const Map& map, const NodeEntry& nod
   return std::nullopt;
 }
 
-// A roll of one or two seats can spare none and never could. A voter that wants to go still counts while a
-// record names it, since it meets this rule only afterwards.
+// Whether `node` may count on that voter. One that wants to go too meets this rule only once no record names
+// it. If two then wait for each other, the one with the greater id stays, and says so.
+bool outstays(const Map& map, const NodeEntry& voter, const NodeEntry& node) {
+  return voter.staying() || map.recorded(voter.id) ||
+         (voter.id > node.id &&
+          std::ranges::count(voter.vitals.problems, Vitals::kNeededVote, &Vitals::Problem::kind) > 0);
+}
+
+// A roll of one or two seats can spare none and never could.
 bool majority_rests_on(const Map& map, const NodeEntry& node) {
   const Roll& roll = map.roll();
   if (roll.majority() == roll.seats.size() || !is_able_voter(map, node) || able_voters(map) < roll.majority())
     return false;
   const std::size_t remaining = std::ranges::count_if(roll.seats, [&](const Seat& seat) {
     const NodeEntry* voter = map.node(seat.node);
-    return voter && voter != &node && is_able_voter(map, *voter) &&
-           (voter->staying() || map.recorded(voter->id));
+    return voter && voter != &node && is_able_voter(map, *voter) && outstays(map, *voter, node);
   });
   return remaining < roll.majority();
 }

@@ -1,4 +1,4 @@
-// What a node tells the others for the sake of operators alone. No decision of the protocol rests on it.
+// What a node tells the others for the sake of operators. No rule of safety rests on it.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +15,8 @@ struct Vitals {
   static constexpr std::size_t kMaxText = 300;
   static constexpr std::uint64_t kDataSteps = 16;
   static constexpr std::string_view kDamaged = "damaged";  // The kind of problem that a recovery shows.
+  // That of a node which was told to stop, but stays for the voters' majority.
+  static constexpr std::string_view kNeededVote = "needed-vote";
 
   struct Problem {
     std::string kind;

@@ -196,6 +196,40 @@ STORY(Sigterm, TwoCopiesOfThreeAtOnceStopNoWrites) {
   }
 }
 
+STORY(Sigterm, OfTwoVotersThatNoShardNeedsOneStops) {
+  for (const std::size_t stayer : {0, 1}) {
+    Story story({.shards = 1, .replicas = 1, .spares = 1});
+    const NodeNumber stays = story.copies(0)[stayer];
+    send_sigterm(story, story.all_but({stays}), 10ms);
+    story.run_for(30s);
+    EXPECT_EQ(story.nodes([&](NodeNumber node) { return story.process(node); }).size(), 2);
+    demand_writes(story);
+  }
+}
+
+STORY(Sigterm, WithNoReplicasANodeWaitsForASpareThatIsRestarting) {
+  Story story({.replicas = 0, .spares = 1});
+  const NodeNumber only = story.primary(0);
+  const NodeNumber spare = story.all_but({only, story.primary(1), story.primary(2)})[0];
+  story.kill(spare);
+  story.run_for(5s);
+  send_sigterm(story, {only});
+  EXPECT_FALSE(all_exit(story, {only}, 20s));
+  story.start(spare);
+  EXPECT_TRUE(all_exit(story, {only}, 20s));
+  demand_writes(story);
+}
+
+STORY(Sigterm, ANodeThatHasJustStartedShowsThatTheClusterIsNotStopping) {
+  Story story({.shards = 1});
+  const NodeNumber replaced = lose_a_replica(story);
+  send_sigterm(story, story.copies(0), 50ms);
+  story.damage(replaced, World::Damage::kEmpty);
+  story.start(replaced);
+  story.run_for(20s);
+  demand_writes(story);
+}
+
 void stop_a_whole_cluster(unsigned shards, Duration spread, double loss) {
   SCOPED_TRACE(fmt::format("{} shards, over {} s, with a loss of {}", shards, seconds(spread), loss));
   Story story({.shards = shards, .spares = 1, .keys_per_shard = 1, .command_gap = 500ms});
@@ -305,6 +339,27 @@ void a_needed_voter_gets_sigterm() {
   story.start(spare);
   EXPECT_TRUE(all_exit(story, {replica}, 20s));
   demand_writes(story);
+  story.heal();
+}
+
+void a_new_copy_gets_sigterm_before_it_is_seated() {
+  Story story({.shards = 1});
+  const NodeNumber old = story.copies(0)[1], replaced = story.copies(0)[2];
+  story.kill(replaced);
+  story.run_for(5s);
+  send_sigterm(story, {old}, 5s);
+  const auto late = story.network.impair(story.all(), story.all(), {Story::kinds<cluster::PreVoteReply>()});
+  story.damage(replaced, World::Damage::kEmpty);
+  story.start(replaced);
+  story.await("admit");
+  send_sigterm(story, {replaced}, 5s);
+  story.network.mend(late);
+  if (!all_exit(story, {old}, 20s)) throw Violation{"two stopping nodes wait for each other", ""};
+  story.run_for(5s);
+  ASSERT_TRUE(story.process(replaced));
+  demand_writes(story);
+  story.start(old);
+  EXPECT_TRUE(all_exit(story, {replaced}, 20s));
   story.heal();
 }
 

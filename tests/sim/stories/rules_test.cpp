@@ -598,6 +598,7 @@ const std::map<std::string, Telling> kStories{
     {"U1_all_copies", {emptied_nodes_are_replaced_as_soon_as_each_is_ready, "a rolling update stops writes"}},
     {"U1_reached", {a_spare_starts_before_a_dead_copy_is_missed, "a node is ready beside a dead copy"}},
     {"U2_stays", {a_needed_copy_gets_sigterm, "a rolling update stops writes"}},
+    {"U2_seated", {a_new_copy_gets_sigterm_before_it_is_seated, "two stopping nodes wait for each other"}},
     {"U2_vote", {a_needed_voter_gets_sigterm, "a stop takes the voters' majority"}},
     {"U3_records",
      {a_drain_is_asked_about_a_copy_that_returned_unseen, "a drain calls a needed copy safe to stop"}},
