@@ -186,18 +186,24 @@ def test_a_hub_that_wakes_replaced_gives_its_subscribers_what_they_missed(cluste
 
 
 @pytest.mark.slow
-def test_a_message_that_is_sent_again_in_its_own_turn_arrives(make_cluster):
-    """Each turn of the sender is long, and its hub changes amid them."""
-    cluster = make_cluster(shards=3, spares=2, node_timeout="20s", evict_after="20s")
+@pytest.mark.parametrize("old_hub", ["running", "paused"])
+def test_a_message_that_is_sent_again_in_its_own_turn_arrives(make_cluster, old_hub):
+    """Each turn of the sender is long. Its hub changes amid them, or just before them and then falls silent."""
+    # The new hub confirms nothing until it has evicted a paused replica.
+    evict_after = "2s" if old_hub == "paused" else "20s"
+    cluster = make_cluster(shards=3, spares=2, node_timeout="20s", evict_after=evict_after)
     copies = [node for shard in range(3) for node in cluster.copies(shard)]
     listener, sender = (node for node in cluster.nodes if node not in copies)
     channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
-    _, heir, _ = cluster.copies(0)
+    old, heir, _ = cluster.copies(0)
     with listener.connect() as subscriber, sender.connect() as client, heir.connect() as admin:
         assert subscriber.call("SUBSCRIBE", channel)
         client.call("PUBLISH", channel, "first")
         assert texts(subscriber, 1) == ["first"]
         admin.send(("CLUSTER", "FAILOVER"))
+        if old_hub == "paused":
+            wait_until(lambda: min(client.call("CLUSTER", "SLOTS"))[2][1] == heir.port, "the news")
+            old.pause()
         # A slow command ends the client's share of a turn, so each message is stamped inside the next.
         slow, sent, until = (
             ("COMMAND", "LIST", "FILTERBY", "PATTERN", "*[" + "x" * 1000 + "]"),

@@ -76,9 +76,10 @@ def test_a_stalled_hub_changes_no_publishers_order(make_cluster):
         publish_with(client, keys[0], CHANNEL, 1)
         publish_with(client, keys[1], CHANNEL, 2)
         hub.resume()
-        if texts(subscriber, 1) == ["1"]:
+        if (first := texts(subscriber, 1)) == ["1"]:
             assert texts(subscriber, 1) == ["2"]
         else:
+            assert first == ["2"]
             with pytest.raises(ConnectionError):
                 subscriber.read()
 

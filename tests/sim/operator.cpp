@@ -85,12 +85,8 @@ bool recover(World& world, NodeNumber node, const Nodes& gone) {
     const auto damaged = [&](const cluster::Member& member) {
       return world.records.copy(member.copy).damaged;
     };
-    const auto running = [&](const cluster::Member& member) {
-      return world.process(world.number_of(member.node)) != nullptr;
-    };
-    world.history.accept_loss(
-        record.incoming ? record.slots | record.incoming->slots : record.slots,
-        std::ranges::none_of(record.in_sync, damaged) && std::ranges::any_of(record.in_sync, running));
+    world.history.accept_loss(record.incoming ? record.slots | record.incoming->slots : record.slots,
+                              std::ranges::none_of(record.in_sync, damaged));
   }
   return true;
 }

@@ -3,6 +3,19 @@
 #include "sim/faults/faults.h"
 
 namespace quorate::sim {
+namespace {
+
+// A node that says it is needed may wait for ever, so it gets SIGINT. Any other must stop by itself.
+void interrupt_once_needed(World& world, Process& process) {
+  if (!process.alive()) return;
+  const cluster::Map& map = process.agent().map();
+  const cluster::NodeEntry* own = map.node(world.machine(process.number()).folder.id);
+  if (own && std::ranges::count(own->vitals.problems, "needed", &cluster::Vitals::Problem::kind) > 0)
+    return process.stop(false);
+  world.stage.after(100ms, [&] { interrupt_once_needed(world, process); });
+}
+
+}  // namespace
 
 using Part = Process::Part;
 
@@ -56,10 +69,8 @@ void Faults::terminate(const Nodes& victims, Duration lasting) {
   for_processes(victims, [&](Process& process) {
     if (process.stopping()) return;
     process.stop(leave_first);
-    // A node that its shard needs waits for ever, so its service manager loses patience, as with SIGINT.
-    stage_.after(world_.plan.cluster.timing.leave_limit, [&process] {
-      if (process.alive()) process.stop(false);
-    });
+    stage_.after(world_.plan.cluster.timing.leave_limit,
+                 [this, &process] { interrupt_once_needed(world_, process); });
     undo_after(lasting, [this, node = process.number()] { start_once_stopped(node); });
   });
 }

@@ -25,7 +25,8 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency, unsigned unbor
 
 void Cluster::pass_on(NodeNumber from, NodeNumber to, Task arrival) {
   Instant& last = last_arrivals_[{from, to}];
-  last = std::max(last + 1us, stage_.now() + stage_.any_scale(10us, 2s));
+  last = std::max(keeps_order_ || to == kNobody ? last + 1us : Instant(),
+                  stage_.now() + stage_.any_scale(10us, 2s));
   stage_.after(last - stage_.now(), std::move(arrival));
 }
 
@@ -222,6 +223,8 @@ void Cluster::strike(Duration longest, bool harsh) {
   if (kind <= 1) return disturb_links(length);
   if (kind == 8) return primary.forget_sessions();
   if (truth.busy) return;
+  // Below protocol level 3 a subscriber has no spare link.
+  feeds_harmed_ += (kind == 2 || kind == 3) && !has_places() ? 1 : 0;
   if (kind == 2) {
     fail_over(truth, length / 2, length / 2);
     const auto covers = [&](const auto& node) {

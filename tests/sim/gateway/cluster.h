@@ -46,6 +46,10 @@ class Cluster {
   // Every message that has left its node, by its text.
   const std::map<std::string, commands::MessageId>& messages() const { return messages_; }
   Instant left_at(const std::string& text) const { return left_at_.at(text); }
+  // Real nodes keep the order that a hub has given to messages. If it is lost, a gateway may drop late ones
+  // or close their subscriber, but must neither repeat them nor pass them on out of order.
+  void lose_order() { keeps_order_ = false; }
+  bool keeps_order() const { return keeps_order_; }
   bool has_places() const { return nodes_.front()->level >= kThirdProtocolLevel; }
 
  private:
@@ -71,6 +75,7 @@ class Cluster {
 
   Stage& stage_;
   const bool restless_ = stage_.random.chance(0.25);  // Most of its faults are moves.
+  bool keeps_order_ = true;
   unsigned feeds_harmed_ = 0;
   const Duration latency_;
   std::deque<Wire> wires_;

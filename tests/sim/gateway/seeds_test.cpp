@@ -17,6 +17,13 @@ TEST(Gateways, KeepEveryRule) { expect_every_rule_kept(run_seed, 400); }
 // A subscription moves to another shard, whose primary fails before the new spare link is whole.
 TEST(Gateways, KeepOldLinksUntilTheSpareIsWhole) { EXPECT_FALSE(run_seed(2167, Detail::kSilent).violation); }
 
+TEST(Gateways, KeepOrderThoughNodesLoseIt) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    const std::optional<Violation> violation = run_trial(seed, Detail::kSilent, false).violation;
+    EXPECT_FALSE(violation) << "seed " << seed << ": " << violation->kind << ": " << violation->detail;
+  }
+}
+
 TEST(Gateways, ReplayExactly) { expect_exact_replay(run_seed); }
 
 class GatewayRule : public ::testing::TestWithParam<std::string> {};

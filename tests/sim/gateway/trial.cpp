@@ -13,12 +13,13 @@ constexpr Duration kLongestHarshFault = 5s;
 class Trial {
  public:
   // A mild seed's faults are far shorter than the gateways' patience, so it allows no error.
-  Trial(Stage& stage, bool at_second_level)
+  Trial(Stage& stage, bool at_second_level, bool keeps_order)
       : stage_(stage),
         harsh_(stage.random.chance(0.6)),
         latency_(stage.any_scale(50us, 2ms)),
         cluster_(stage, 2 + stage.random.below(2), latency_) {
     if (at_second_level) cluster_.stay_at_second_level();
+    if (!keeps_order) cluster_.lose_order();
     for (std::uint64_t count = 2 + stage.random.below(4); keys_.size() < count;)
       keys_.push_back(fmt::format("{{{}}}", stage.random()));
     for (int i = 0; i < 2; ++i) gateways_.emplace_back(stage, cluster_, latency_, draw_options());
@@ -118,7 +119,9 @@ class Trial {
   std::optional<std::string> message_missed_in_silence() const {
     check_order_of_messages();
     for (const auto& [text, id] : cluster_.messages()) {
-      if (news_->done() && cluster_.left_at(text) > news_->answered_at && !has_heard(text)) return text;
+      if (cluster_.keeps_order() && news_->done() && cluster_.left_at(text) > news_->answered_at &&
+          !has_heard(text))
+        return text;
     }
     return std::nullopt;
   }
@@ -127,7 +130,9 @@ class Trial {
   // failure is no reason, except below protocol level 3.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    if (subscriber_ != nullptr && !has_skipped_a_message() && cluster_.has_places() &&
+    // Below level 3, a gateway may also close a client that subscribes amid an earlier failure.
+    const bool owed = subscriber_ != nullptr && (cluster_.has_places() || news_->done());
+    if (owed && !has_skipped_a_message() && cluster_.keeps_order() &&
         cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
@@ -191,9 +196,9 @@ class Trial {
 
 }  // namespace
 
-Result run_trial(std::uint64_t seed, Detail detail) {
+Result run_trial(std::uint64_t seed, Detail detail, bool keeps_order) {
   Stage stage(seed, detail);
-  Trial trial(stage, seed % 4 == 0);
+  Trial trial(stage, keeps_order && seed % 4 == 0, keeps_order);
   Result result;
   try {
     trial.run();

@@ -13,6 +13,6 @@ struct Result {
   std::size_t operations = 0;
 };
 
-Result run_trial(std::uint64_t seed, Detail detail = Detail::kSilent);
+Result run_trial(std::uint64_t seed, Detail detail = Detail::kSilent, bool keeps_order = true);
 
 }  // namespace quorate::sim::gateways

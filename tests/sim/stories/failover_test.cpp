@@ -104,7 +104,7 @@ STORY(Failover, ADestroyedShardFailsAloneAndNeverComesBackEmpty) {
   story.heal();
 }
 
-STORY(Failover, APrimaryThatRestartsAtOnceServesNothingAndRefills) {
+FOLDER_STORY(Failover, APrimaryThatRestartsAtOnceServesNothingAndRefills) {
   for (const std::optional<Damage> damage : {std::optional<Damage>(), {Damage::kEmpty}, {Damage::kOlder}}) {
     Story story({});
     const NodeNumber old_primary = story.primary(0);

@@ -189,7 +189,7 @@ STORY(LoneCopy, AFullCopyOfALoneWriteGivesWayToAnEligibleHeirWithNoAlarm) {
   }
 }
 
-STORY(LoneCopy, DoesNotOutliveItsHeirOnTheWordOfOlderVoters) {
+FOLDER_STORY(LoneCopy, DoesNotOutliveItsHeirOnTheWordOfOlderVoters) {
   Story story({});
   story.clients.stop();
   lend_no_copies(story);

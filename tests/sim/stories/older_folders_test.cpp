@@ -320,6 +320,7 @@ FOLDER_STORY(OlderFolders, ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy) {
   // Copied voters renew nothing while a node is silent, so then nothing tells the primary to step down.
   EXPECT_EQ(story.process(copies[0])->data().replica().leading(), story.plan.folders == Folders::kCopies);
   EXPECT_NE(story.read(copies[0], 0), Outcome::kDone);
+  EXPECT_NE(story.write(copies[0], 0), Outcome::kDone);
   start_nodes(story, copies);
   EXPECT_TRUE(first_shard_serves_again(story));
   for (const NodeNumber node : copies) EXPECT_TRUE(story.machine(node).set_aside.empty());

@@ -90,7 +90,7 @@ STORY(ColdStart, EveryNodeComesBackAtANewAddress) {
   story.heal();
 }
 
-STORY(ColdStart, OneReplicaOfEachShardMayHaveABadFolder) {
+FOLDER_STORY(ColdStart, OneReplicaOfEachShardMayHaveABadFolder) {
   Story story({});
   for (const NodeNumber node : story.all()) story.back_up(node);
   story.run_for(3s);

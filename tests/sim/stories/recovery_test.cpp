@@ -8,7 +8,7 @@ namespace {
 
 using Damage = World::Damage;
 
-STORY(Recovery, ARunThatItsFolderDoesNotNameGetsNoSeat) {
+FOLDER_STORY(Recovery, ARunThatItsFolderDoesNotNameGetsNoSeat) {
   Story story({.shards = 1});
   story.back_up(2);
   story.kill(2);
@@ -498,6 +498,7 @@ STORY(Recovery, APrimaryWhoseDiskFailsAnswersItsWritesBeforeItIsReplaced) {
 
 // With `ack-after disk` it cannot confirm what it cannot sync.
 STORY(Recovery, APrimaryThatCannotSyncLeavesItsWritesInDoubtAtOnce) {
+  fail_a_primarys_disk({}, DiskTrouble::kSyncsFail, Outcome::kInDoubt);
   Plan plan;
   plan.storage.prepared_bytes = 0;  // Or the write may fit into space that the log has already.
   for (const DiskTrouble trouble : {DiskTrouble::kSyncsFail, DiskTrouble::kFull})

@@ -35,6 +35,15 @@ constexpr const char* kFailedPlans[] = {
 
 using Plans = ::testing::TestWithParam<const char*>;
 TEST_P(Plans, ThatOnceFailed) { expect_pass(parse_plan(GetParam())); }
+
+// A seal would give an older folder away before it reached the rule that once failed.
+TEST_P(Plans, ThatOnceFailedWithNoSeals) {
+  Plan plan = parse_plan(GetParam());
+  if (plan.mix != Mix::kOlderFolders && !plan.faults.weights.contains("spoil_folder")) return;
+  plan.folders = Folders::kUnsealed;
+  expect_pass(plan);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Plans, ::testing::ValuesIn(kFailedPlans));
 
 // These are expected to fail, but a change of timing may let one pass. No other violation is excused.

@@ -82,7 +82,7 @@ STORY(Survivors, OneFullDiskDoesNotKeepAShardDownAfterAPowerCut) {
   story.heal();
 }
 
-STORY(Survivors, OlderFoldersDoNotPassTheIntactOneForItsFullDisk) {
+FOLDER_STORY(Survivors, OlderFoldersDoNotPassTheIntactOneForItsFullDisk) {
   Story story({.shards = 5, .racks = 5});
   const Nodes copies = story.copies(0);
   for (const NodeNumber node : copies) story.back_up(node);

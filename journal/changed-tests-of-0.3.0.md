@@ -1,0 +1,35 @@
+# The tests that changed for 0.3.0
+
+A fault test may not be eased. So a model reviewer, which wrote none of the changes, read every change since 0.2.1 to an existing test, drill, harness or model. Where a change could be undone by itself, the reviewer undid it and ran the test. The other verdicts come from reading.
+
+## Eased, and now restored
+
+| Test | How it was eased | Now |
+| --- | --- | --- |
+| The simulator's SIGTERM | Any node got SIGINT after 10 s, which would hide a node that hangs in its stop | Only a node that says it is needed gets SIGINT, as in the drills and the audit |
+| The simulator's operator | Every recovery with no running in-sync copy could lose synced writes | The old check is back. Only one story needed the exception, and it has its own |
+| Five stories that put an older folder back, and the failed plans that do | They had come to run only with broken seals, which give a folder away before the old rule is reached. Nobody had listed this | The stories run with all three kinds of folder, and the plans also run with no seals. All pass |
+| `Recovery.APrimaryThatCannotSync...` | It lost its prepared log space for both faults | Failing syncs run with the default too |
+| `OlderFolders.ADeposedPrimaryThatMisses...` | Beside copied voters the primary still thinks that it leads, and only a read was tried | A write must fail too |
+| `test_a_stalled_hub_changes_no_publishers_order` | Any first message other than "1" was accepted before a close | It must be "2" |
+| `test_a_message_that_is_sent_again_in_its_own_turn_arrives` | The old hub was no longer paused | It runs with and without the pause, but see below |
+| `gateway_seeds` | Nodes no longer reordered messages, and at level 2 a subscriber could be closed for any reason | 100 seeds reorder them at level 3. At level 2 a close needs a cause again, but see below |
+
+## Still looser than in 0.2.1
+
+- **`gateway_seeds` at level 2 excuses more closes.** A node's crash or freeze excuses one, since the gateway has no spare link there. So does a `SUBSCRIBE` that is not yet confirmed: in seeds 272 and 396 a client subscribes amid an earlier failure, and is closed with no new one. The likely place is `Subscriber::settle`. No message is lost in silence, but this is a fault of the gateway and not of the test.
+- **`gateway_seeds` does not reorder messages at level 2, or on their way to the hub.** The gateway's guard for that was deleted, and 15 of 25 seeds at level 2 pass such messages on out of order. Real nodes promise not to reorder them.
+- **The paused hub's test has `evict-after 2s` in place of 20 s.** With 20 s its subscriber was closed in three runs of three, since a paused replica now stops its hub's channels.
+- **Four tests keep their hub off the shard that they stall**, in `test_gateway_messages.py`, `test_unconfirmed.py` and `test_revoked_subscribers.py`. A `PUBLISH` now waits for its hub's shard by design, so 0.2.1 was more available here.
+- **The older tests of messages now run at level 3.** On real nodes, the code for level 2 is left with the test in `test_upgrade.py`.
+
+## Outdated or wrong, and fairly replaced
+
+- **`Survivors.OneThatWentBackToItsOldFiles...`** needs a survivor with no snapshot due. With `compact_after_bytes` at 4,000, 2 of 30 seeds failed, both on that premise. With 12,000 none did, and the story still asserts the premise.
+- **`Recovery.ARecoveredClusterComesBackFromACleanStop`** demanded the synced writes of a shard that had no surviving copy, which no system could keep. Only such shards are excused.
+- **`Recovery.APrimaryThatCannotSync...` on a full disk** failed because the write fitted into the log's prepared space, and rightly succeeded.
+- **The stories of older folders** hold with no seals and with images of disks. With copied files, three of them check only shard 0, and four stories of broken rules do not run, because wholly older shards now stay down, as intended. Three other tests remove the seals to reach the state that they test. `ACleanStopProvesNothing...` now demands full strength and a write at each shard within the same limit.
+- **Tests that recover** name the nodes that are gone. **Emptied seeds** need one `--join`, and **a moved folder** needs one `recover`. Each follows a new rule, and keeps its final assertions.
+- **Tests that demanded a closed subscriber** now demand the message.
+- **Tests of running beside 0.2.0** went with that code.
+- **Tests of migrations** read the target as an onlooker. **Scans** run to their end, or with `scan-moved-slots no`. **Three checks of a log** wait for their line. Their conditions are the same.
