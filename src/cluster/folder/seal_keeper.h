@@ -33,6 +33,7 @@ class SealKeeper {
   void turn();
   std::optional<std::string> take_save() { return std::exchange(save_, std::nullopt); }
   void saved(bool ok);
+  bool busy() const { return saving_ || (owes_save() && timers_.reached(retry_at_)); }
 
   Standing log_standing() const { return shown(state_.log); }
   // For a doubted log: how far its shard is known to have got, or nothing.

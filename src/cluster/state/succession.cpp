@@ -260,6 +260,15 @@ bool lacks_committed_writes(const Map& map, const Record& record) {
          });
 }
 
+// That takes only a majority of the voters, as an election does, and the shard may then need no operator.
+bool awaits_a_verdict(const Map& map, const Record& record) {
+  return std::ranges::any_of(record.in_sync, [&](const Member& member) {
+    const NodeEntry* entry = map.node(member.node);
+    const IdleData* log = entry && entry->alive() ? log_of(*entry, record) : nullptr;
+    return log && (log->standing == Standing::kUnjudged || log->resealing);
+  });
+}
+
 bool any_loading(const Map& map, const Record& record) {
   return std::ranges::any_of(record.in_sync, [&](const Member& member) {
     const NodeEntry* entry = map.node(member.node);
@@ -372,7 +381,8 @@ Condition condition_of(const Map& map, const Record& record) {
     if (live >= map.min_copies()) return {State::kShort, count};
     return {State::kReadOnly, fmt::format("{}, and refuses writes until it has {}", count, map.min_copies())};
   }
-  if (!live_candidates(map, record).empty() || restarted_node_will_stand(map, record)) {
+  if (!live_candidates(map, record).empty() || restarted_node_will_stand(map, record) ||
+      (live == 0 && awaits_a_verdict(map, record))) {
     return {State::kElecting, fmt::format("shard {} is electing a new primary", shard)};
   }
   if (live > 0)
