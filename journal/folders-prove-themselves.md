@@ -59,7 +59,9 @@ Each story of older folders is now told with unsealed folders, with copies and w
 | The same | 1 wait | Only a copied folder had a complete log of the latest tenure | It counts beside an intact log |
 | 6,000 | 2 waits | A copied folder took over and died before it was sealed again | It stands only once that save has ended |
 
-Each of those plans is in `failed_plans.inc`. A sweep of its own cuts the power amid changes, keeps some machines off and puts some folders back, and demands service wherever the rule promises it. It passed 2,959 new seeds; the other 41 drew a cluster too small to create.
+Each of those plans is in `failed_plans.inc`. After the last fix, 3,000 new seeds of the mixes for restarts and older folders passed. A sweep of its own cuts the power amid changes, keeps some machines off and puts some folders back, and demands service wherever the rule promises it. It passed 2,959 new seeds; the other 41 drew a cluster too small to create. It passed 1,000 more after the last fix.
+
+Twenty runs of the cluster tests on busy cores found two more faults, each in 3 runs. A stopping node gave its last beat only 40 ms, and now waits up to a second for the sync. And a shard whose folders were still being judged showed as down, so `recover` offered to revive it just as it came back, and then failed. It now shows as electing. Both tests then passed 28 runs of 28.
 
 ## Moving a cluster
 
