@@ -36,6 +36,7 @@ The gateway's simulator found that old links were dropped before the new spare w
 
 - A gateway's `PUBLISH` was confirmed while the hub's shard was dead, and 128 MiB a lane piled up at healthy nodes. A `PUBLISH` is now refused then.
 - The first cure also refused scripts beyond 4 MiB, which let a dead shard stop a healthy one's writes. Their messages are now given up for a notice of loss.
+- That cure left no bound on scripts and transactions that only publish: a model tester took an empty node to 1 GB. Their messages are now dropped at a full lane, and they get `INDOUBT`.
 - A shard that was recovered empty took its kept messages with it, in silence. A recovery now closes classic subscribers.
 
 ## Cost

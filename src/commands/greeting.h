@@ -19,7 +19,7 @@ struct Hello {
   };
 
   // The protocol is that of `reply` unless one is given.
-  static std::optional<Hello> read(Args args, resp::Writer& reply);
+  static std::optional<Hello> read(resp::Args args, resp::Writer& reply);
   static void write_answer(std::uint64_t client_id, bool primary, resp::Writer& reply);
 
   resp::Protocol protocol;
@@ -32,6 +32,6 @@ bool check_client_name(std::string_view name, resp::Writer& reply);
 
 enum class LibraryField : std::uint8_t { kName, kVersion };
 // For CLIENT SETINFO, whose last argument is the field's new value.
-std::optional<LibraryField> read_library_field(Args args, resp::Writer& reply);
+std::optional<LibraryField> read_library_field(resp::Args args, resp::Writer& reply);
 
 }  // namespace quorate::commands

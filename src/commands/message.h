@@ -66,6 +66,7 @@ struct Message {
   // hub.
   messaging::Ledger::Arrival kept = 0;
   messaging::Ticket ticket;
+  bool dropped = false;  // Too much waits for its hub, so its ticket fails.
 
   std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
 };

@@ -186,6 +186,21 @@ def test_a_dead_hub_refuses_plain_messages_and_no_write(make_cluster, megabytes)
             assert hub.call("PUBLISH", channel, "last") == 0 and texts(subscriber, 1) == ["last"]
 
 
+def test_transactions_that_only_publish_cannot_fill_a_node_while_their_hub_is_dead(make_cluster):
+    cluster = make_cluster(replicas=0)
+    origin, channel = cluster.primary(1), cluster.channel(hub=0)
+    cluster.primary(0).kill()
+    wait_until(lambda: "TRYAGAIN" in str(origin.call("PUBLISH", channel, "refused")), "the hub to be missed")
+    before = origin.heap()
+    with contextlib.ExitStack() as cleanup:
+        clients = [cleanup.enter_context(origin.connect()) for _ in range(40)]
+        for client in clients:
+            client.send(("MULTI",), ("PUBLISH", channel, "x" * 3_000_000), ("EXEC",))
+            assert (client.read(), client.read()) == ("OK", "QUEUED")
+        assert origin.heap() - before < 60_000_000
+        assert {client.read().code for client in clients} == {"INDOUBT"}
+
+
 def test_a_recovery_that_gives_up_a_kept_message_closes_its_subscribers(network, make_cluster):
     cluster = make_cluster(replicas=0, spares=1)
     hub, origin = cluster.primary(0), cluster.primary(1)

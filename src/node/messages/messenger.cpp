@@ -148,6 +148,9 @@ std::string_view Messenger::route(std::span<Message> messages, std::string_view 
     if (slot) {
       message.kept = exchange_.keep(*slot, message.channel, message.text, message.turn, os::now());
     } else {
+      // A script or transaction was let past a full lane in case it would write. Its reply tells of the
+      // doubt.
+      message.dropped = exchange_.is_full(messaging::lane_of(message.channel), os::now());
       message.ticket = parts_.dispatcher.ticket();
       parts_.dispatcher.await_hubs(1, message.bytes());
     }
@@ -165,7 +168,7 @@ bool Messenger::pass_to_hub(const Message& message, bool may_leave) {
   if (message.kept != 0) {
     may_leave ? exchange_.release_kept(message.kept, message.made_at, now) : exchange_.doubt_kept();
   } else if (message.ticket.reply != 0) {
-    may_leave
+    may_leave && !message.dropped
         ? exchange_.publish(message.channel, message.text, message.turn, message.ticket, message.made_at, now)
         : settle(message.ticket, false);
   } else if (risen_) {  // It was made before the level rose.
