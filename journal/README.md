@@ -59,6 +59,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [large-requests-take-turns](large-requests-take-turns.md) | Let requests for large values take turns |
 | [io-uring-and-epoll](io-uring-and-epoll.md) | Keep both ways of moving bytes |
 | [tls-handshakes](tls-handshakes.md) | Acknowledge the end of a handshake at once |
+| [typed-refusals](typed-refusals.md) | Give refusals and commands types, and judge a request by a list of checks |
+| [calls-that-block-or-fail](calls-that-block-or-fail.md) | Keep calls that block or fail off the serving threads |
 
 ## Storage and restarts
 
@@ -75,6 +77,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [every-log-not-two](every-log-not-two.md) | Hear every copy after a power loss |
 | [recovery-sets-aside](recovery-sets-aside.md) | Save what a recovery overrules |
 | [sharing-a-machine](sharing-a-machine.md) | Assume little about a node's neighbours |
+| [folders-prove-themselves](folders-prove-themselves.md) | Trust a folder by its seal and its beats |
+| [ring-outlives-its-folder](ring-outlives-its-folder.md) | Encrypt the ring with a key in its folder |
 
 ## Keys, memory and commands
 
@@ -92,6 +96,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [libraries-in-a-move](libraries-in-a-move.md) | Let a move add libraries and overwrite none |
 | [once-tokens](once-tokens.md) | Store a token as an ordinary key |
 | [notifications-eviction-hot-keys](notifications-eviction-hot-keys.md) | Derive notifications from effects, and evict only named keys |
+| [memory-that-others-take](memory-that-others-take.md) | Refuse to grow when the kernel has little memory left |
+| [classic-messages](classic-messages.md) | Make a message an entry in its hub's stream |
 
 ## Gateways and clients
 
@@ -100,6 +106,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [stuck-clients](stuck-clients.md) | Advise settings, and restart frozen nodes |
 | [gateway](gateway.md) | Run a process beside the application that sends again |
 | [stored-replies](stored-replies.md) | Store each write's reply in its shard |
+| [gateway-forwarder](gateway-forwarder.md) | Split the forwarder, with one pure function that decides |
 
 ## Tools and operations
 
@@ -109,6 +116,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [restore-and-hand-overs](restore-and-hand-overs.md) | Send whole keys, so that they can be sent again |
 | [http-on-the-client-port](http-on-the-client-port.md) | Serve HTTP on the client port |
 | [service-unit](service-unit.md) | Report READY on listening, and wait by a separate command |
+| [rolling-updates](rolling-updates.md) | Say when a node is ready, and when it may stop |
+| [target-belongs-to-the-migration](target-belongs-to-the-migration.md) | Hold a migration's slots until the cut-over |
 
 ## How it is tested
 
@@ -122,6 +131,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [manual-against-the-brief](manual-against-the-brief.md) | Settle each contradiction towards the stronger promise |
 | [strict-drills](strict-drills.md) | Cut the drills' power under a drive that loses its cache |
 | [checks-read-again](checks-read-again.md) | Take the excuses out of the sick drills and the gateway's simulator |
+| [changed-tests-of-0.3.0](changed-tests-of-0.3.0.md) | A second reading of each test that 0.3.0 changed |
+| [groundwork-of-0.3.0](groundwork-of-0.3.0.md) | Compile files together, drop protocol level 1, and part the manual |
 
 ## Records of runs
 
@@ -286,6 +297,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Heavy writes outran snapshots, full copies and moves](bug-writes-outrun-work-that-must-end.md)
 - [One machine's wrong clock deleted its shard's keys](bug-wrong-clock.md)
 - [A user with no right but XREAD missed entries at a gateway](bug-xread-only-user-misses-entries.md)
+- [An empty node joined the wrong cluster](bug-empty-node-joins-a-stranger.md)
+- [Delivery counts were lower after a migration](bug-migrate-lowers-delivery-counts.md)
+- [Some refusals of migrate did not say where](bug-migrate-refusals-name-nothing.md)
+- [A deleted user could run `status` and `recover` at a node that was cut off](bug-old-login-at-a-cut-off-node.md)
+- [A stalled gateway's closed consumer took a job](bug-pop-for-a-closed-consumer.md)
+- [`recover` made two sides that both took writes](bug-recover-makes-two-sides.md)
+- [One user's subscribers took all of a gateway's links](bug-subscribers-take-every-link.md)
 
 ## Prototypes
 
@@ -295,3 +313,4 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [large-replies](prototypes/large-replies.patch)
 - [firmer-brake](prototypes/firmer-brake.patch)
 - [give-up-old-files](prototypes/give-up-old-files.patch)
+- [seal-probe](prototypes/seal-probe.patch)
