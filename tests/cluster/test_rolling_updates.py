@@ -97,3 +97,20 @@ def test_sigterm_to_every_node_stops_the_cluster_quickly(make_cluster, shards, r
     assert all(node.wait_down(8) == 0 for node in cluster.nodes)
     cluster.start()
     assert cluster.call("INCR", "k") == 2
+
+
+def test_with_no_replicas_two_stopping_nodes_take_turns_at_the_only_spare(make_cluster):
+    cluster = make_cluster(replicas=0, spares=1)
+    keys = [cluster.key(shard) for shard in range(3)]
+    assert [cluster.call("SET", key, "kept") for key in keys] == ["OK"] * 3
+    stopping = [cluster.primary(0), cluster.primary(1)]
+    for node in stopping:
+        node.signal(signal.SIGTERM)
+    while stopping:
+        node = wait_until(
+            lambda: next((node for node in stopping if not node.running), None), "a node to exit"
+        )
+        stopping.remove(node)
+        node.wipe()
+        node.start()
+    assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3

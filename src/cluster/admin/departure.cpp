@@ -61,8 +61,11 @@ bool Departure::waiting_can_help(ShardId shard) const {
     return map_.self().activity == NodeEntry::Activity::kLoading ||
            condition_of(map_, record).state != Condition::State::kDown;
   }
-  // With no replicas, no other shard can lend a copy. It takes a spare, though that may be away for now.
-  return map_.copies() > 1 || record.in_sync.size() > 1 ||
+  // With no replicas, no other shard can lend a copy. It takes a spare, though that may be away for now, or
+  // be taking over from another node that is leaving.
+  return map_.copies() > 1 ||
+         std::ranges::any_of(map_.active_records(),
+                             [](const Record& any) { return any.in_sync.size() > 1; }) ||
          std::ranges::any_of(map_.nodes(), [&](const NodeEntry& node) { return !map_.recorded(node.id); });
 }
 

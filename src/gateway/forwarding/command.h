@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "gateway/core/shard_map.h"
 #include "sessions/tag.h"
 

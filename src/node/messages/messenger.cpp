@@ -25,7 +25,7 @@ Messenger::Messenger(Parts parts, Broadcaster::SeemedDeadSince seemed_dead_since
       exchange_(*this, parts.data.store().ledger(), os::entropy()),
       second_level_(parts.links, parts.executor, parts.stats, std::move(seemed_dead_since)) {
   parts_.links.set_user(Purpose::kMessages, *this);
-  follow_map(os::now());
+  exchange_.follow_map({.down = messaging::kAllLanes}, os::now());
 }
 
 // ---- The map and the shard ----
