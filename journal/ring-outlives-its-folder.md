@@ -41,3 +41,6 @@ The machine was heavily loaded, so it shows processor time in ms, and can show o
 | | a follower | 208, 137, 230 | 163, 177, 189 |
 | 6,000 of 64 KiB | primary | 696, 684, 732 | 528, 658, 778 |
 | | a follower | 409, 392, 424 | 345, 412, 460 |
+
+**What failed.** At first a commit mark was not kept under `ack-after disk`. A lone primary that was killed within 200 ms of one then came back refusing to read keys that it had already shown.
+It was found by reading. A mark is written only when all before it is committed, so keeping it encrypts little else.

@@ -64,3 +64,8 @@ looks like a rolling update whose nodes do not return. It must use SIGINT.
 The new questions shifted the simulator's random draws, which showed that two stories passed by chance. `ARecoveredClusterComesBackFromACleanStop` expected synced writes to survive in a shard with no survivor, and had happened to make none.
 `OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot` needs a log that is too short to be compacted, and its log was about at the threshold.
 The simulator, the drills and the audit now send SIGINT to a node that is still needed when 0.2.1 would have given up.
+
+## With no replicas
+
+A model tester twice made a shard's only copy exit while it waited for a spare. The map has no spare for a moment while one takes over from another stopping node, and again while an emptied one replaces its old id.
+So a node that has seen a spare since its SIGTERM goes on waiting.

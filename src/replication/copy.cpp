@@ -310,7 +310,7 @@ void Copy::log_commit(Instant now) {
   logged_commit_ = mark;
   log::encode_head(head_, log::Appended{mark}, 0);
   disk_.append(head_, {});
-  if (!identity_.syncs) disk_.keep();
+  disk_.keep();
 }
 
 void Copy::write(const log::Record& record, std::string_view bytes, const Backlog::Chunk& owner) {

@@ -114,3 +114,19 @@ def test_with_no_replicas_two_stopping_nodes_take_turns_at_the_only_spare(make_c
         node.wipe()
         node.start()
     assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
+
+
+def test_an_only_copy_goes_on_waiting_while_its_spare_is_replaced(make_cluster):
+    cluster = make_cluster(replicas=0, spares=1)
+    key, only = cluster.key(0), cluster.primary(0)
+    (spare,) = set(cluster.nodes) - {cluster.primary(shard) for shard in range(3)}
+    assert cluster.call("SET", key, "kept") == "OK"
+    spare.kill()
+    only.signal(signal.SIGTERM)
+    wait_until(lambda: "cannot do without it" in only.log(), "the node to say that it is needed")
+    wait_until(lambda: cluster.primary(1).admin("FORGET", node=spare.id), "the spare to be forgotten")
+    with pytest.raises(subprocess.TimeoutExpired):
+        only.wait_down(1.5)
+    spare.wipe()
+    spare.start()
+    assert only.wait_down() == 0 and cluster.call("GET", key) == "kept"

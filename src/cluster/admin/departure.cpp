@@ -61,10 +61,13 @@ bool Departure::waiting_can_help(ShardId shard) const {
     return map_.self().activity == NodeEntry::Activity::kLoading ||
            condition_of(map_, record).state != Condition::State::kDown;
   }
-  // With no replicas, no other shard can lend a copy. It takes a spare, though that may be away for now, or
-  // be taking over from another node that is leaving.
-  return map_.copies() > 1 ||
-         std::ranges::any_of(map_.active_records(),
+  // With no replicas, no other shard can lend a copy, so it takes a spare.
+  return map_.copies() > 1 || has_seen_spare_;
+}
+
+// It may be away for now, or be taking over from another node that is leaving.
+bool Departure::has_spare() const {
+  return std::ranges::any_of(map_.active_records(),
                              [](const Record& any) { return any.in_sync.size() > 1; }) ||
          std::ranges::any_of(map_.nodes(), [&](const NodeEntry& node) { return !map_.recorded(node.id); });
 }
@@ -82,6 +85,7 @@ void Departure::say(const Need& need) {
 }
 
 std::optional<bool> Departure::progress() {
+  has_seen_spare_ = has_seen_spare_ || (map_.copies() == 1 && has_spare());
   if (!map_.self().leaving) return std::nullopt;  // Its entry follows in this pass.
   if (std::ranges::none_of(map_.nodes(), runs_on)) {
     all_leaving_since_ = std::min(all_leaving_since_, timers_.now());

@@ -39,6 +39,7 @@ class Departure {
   std::optional<bool> progress();
   bool others_stay();
   bool waiting_can_help(ShardId shard) const;
+  bool has_spare() const;
   void say(const Need& need);
 
   const LocalMap& map_;
@@ -48,6 +49,7 @@ class Departure {
   EventLog& log_;
   AcceptorStore& store_;
   bool draining_ = false;
+  bool has_seen_spare_ = false;  // Since SIGTERM. The map has none for a moment while a spare is replaced.
   Instant began_ = kNever;
   Instant drained_from_ = kNever;  // When the stop turned into a drain.
   Instant all_leaving_since_ = kNever;
