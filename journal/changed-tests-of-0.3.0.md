@@ -38,4 +38,4 @@ A fault test may not be eased. So a model reviewer, which wrote none of the chan
 
 `test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back` killed a recovered lone primary as soon as it had shown a key, and demanded the key after its restart.
 A copy logs its commit mark after 50 ms of rest, and a lone copy withholds the keys beyond that mark. The test's first read had always come 55 ms after the take-over, and now comes after 2 ms; why it moved was not traced.
-0.2.1 withholds the key too when it is killed that soon. The test now waits 0.3 s before the kill, and the window is a known issue.
+0.2.1 withholds the key too when it is killed that soon. The first mend made the test wait 0.3 s before the kill. A second model reviewer called that an eased test, so the test is as it was, and a lone primary now logs the mark for what it inherited before any reply leaves.

@@ -8,7 +8,9 @@
 So the names now differ in the source, and there are no macros. All clashes were found at once by compiling each whole folder as one file, since the groups change as files are added.
 The old release's build keeps the macros, because its source cannot change.
 
-**What it cannot see.** A missing include, of which one landed within the hour. So the ThreadSanitizer build compiles each file alone.
+**Result.** One cold build of both programs on 32 idle cores took 60 s, and 14.0 minutes of processor time. `quorate` went from 97 MB to 34, mostly by compressed debug sections.
+
+**What it cannot see.** A missing include, of which two landed within the hour. So the ThreadSanitizer build compiles each file alone.
 
 ## Protocol level 1
 
@@ -21,3 +23,15 @@ Nodes of 0.2.0 and 0.3.0 refuse each other anyway. Only a node of 0.2.1 at level
 ## The manual
 
 The operator's pages had about 38,000 words beside the command reference, and have about 21,000. Measurements, test methods and the rarer rules moved to `docs/dev/`, mostly word for word.
+
+## The main job afterwards
+
+`TMPDIR=/dev/shm bench/failover --shards 180 --racks 7 --hosts 10 --rate 20000 --keys 100000 --repeats 1 --seconds 20`, with `--fault kill-rack --fault pause-primary` twice, ran once on 32 otherwise idle cores.
+That is 540 nodes with little data and their folders in memory, before the last change to a lone primary's commit mark.
+
+| Fault, for 20 s | The worst shard's write outage | When the nodes return |
+| --- | --- | --- |
+| A rack is killed | 317 and 237 ms | 465 and 485 ms |
+| A primary is paused | 437 and 305 ms | Under 20 ms |
+
+The load found no lost write, stale read or impossible answer, and read 241,644 keys back. 157 requests timed out or were in doubt. No history was checked for linearizability.

@@ -188,6 +188,7 @@ bool Copy::lead(ShardId shard, Tenure tenure) {
   if (predecessor != id() && std::ranges::count(log_proofs(), predecessor, &LogProof::copy) == 0)
     received_ = stream_.applied;  // Any half of an entry beyond that is cut.
   history.begin(tenure, id(), stream_.applied);
+  inherited_ = stream_.applied;
   std::optional<LoneWrites> still_lone = std::move(lone_writes_);
   follow(shard, history, stream_.applied);
   lone_writes_ = std::move(still_lone);
@@ -303,10 +304,16 @@ Offset Copy::commit_to_log() const {
 // record, and the empty entry that opens a tenure is not worth one.
 void Copy::log_commit(Instant now) {
   if (std::exchange(resting_at_, end()) != end()) resting_since_ = now;
+  if (now >= resting_since_ + kLogCommitAfter) mark_commit();
+}
+
+void Copy::mark_inherited() {
+  if (logged_commit_ < inherited_) mark_commit();
+}
+
+void Copy::mark_commit() {
   const Offset mark = commit_to_log();
-  if (mark <= logged_commit_ + kEntryHeaderSize || stream_.commit != logged_ ||
-      now < resting_since_ + kLogCommitAfter)
-    return;
+  if (mark <= logged_commit_ + kEntryHeaderSize || stream_.commit != logged_) return;
   logged_commit_ = mark;
   log::encode_head(head_, log::Appended{mark}, 0);
   disk_.append(head_, {});

@@ -92,6 +92,9 @@ class Copy {
   Offset lone_from() const { return std::max(stream_.commit, received_); }
   // For a contested primary's further entries. False if they touch no key.
   bool add_lone_writes(std::string_view entries);
+  // For a lone primary, before any reply leaves. After a restart it withholds the keys beyond its commit
+  // mark, so the mark must cover what it inherited and now shows.
+  void mark_inherited();
   Offset commit_to_log() const;  // Short of all those.
   const std::optional<LoneWrites>& lone_writes() const { return lone_writes_; }
 
@@ -127,6 +130,7 @@ class Copy {
   void load(Instant now);
   void end_rereading(bool resumable);
   void log_commit(Instant now);
+  void mark_commit();
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   void publish_snapshot(bool contested);
@@ -157,6 +161,7 @@ class Copy {
 
   Offset in_snapshot_;  // As in log::Applied.
   Offset logged_;
+  Offset inherited_;      // Where its latest tenure began.
   Offset logged_commit_;  // By log_commit().
   Offset resting_at_;
   Instant resting_since_{};

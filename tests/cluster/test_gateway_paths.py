@@ -156,7 +156,6 @@ def test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back(make
     for node in first, second:
         serve_alone(node)
         wait_until(lambda: gateway.call("GET", "k") == "old", "the gateway to follow")
-        time.sleep(0.3)  # A lone copy logs its commit mark 50 ms late, and without that withholds the key.
         node.kill()
     first.start()
     wait_until(lambda: first.call("GET", "k") == "old", "the first side to serve again")
