@@ -7,7 +7,6 @@
 namespace quorate::replication {
 namespace {
 
-constexpr std::uint64_t kPieceFramesInFlight = 64;
 constexpr std::size_t kUnsentFrames = 4;
 // Writes go as fast as the wait set's window lets them. With no more than that, a copy that is behind would
 // stay behind.
@@ -23,23 +22,14 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       acked_{.end = welcome.from},
       heard_at_(now),
       brake_(context.options, context.copy.end()),
-      repairs_(welcome.repair) {
-  if (welcome.rebuild) cursor_ = context.copy.stream().dataset.snapshot(SlotSet::all());
+      pieces_(context, link, welcome) {
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
   wire::send(context.host, link, welcome);
 }
 
-bool Downstream::receive(const wire::Wanted& wanted) {
-  if (!repairs_ || cursor_ || wanted_.size() + wanted.bytes.size() > wire::Wanted::kMaxBytes) return false;
-  wanted_ += wanted.bytes;
-  if (!wanted.last) return true;
-  cursor_ = context_->copy.stream().dataset.snapshot_of(std::exchange(wanted_, {}));
-  return cursor_ != nullptr;
-}
-
 bool Downstream::receive(const wire::Ack& ack, Instant now) {
   const bool overshoots = ack.end > sent_ && !QUORATE_BROKEN("S5_cut");
-  if (ack.round > sent_round_ || overshoots || ack.piece_frames > piece_frames_) return false;
+  if (ack.round > sent_round_ || overshoots || !pieces_.receive(ack)) return false;
   const Offset before = std::exchange(acked_, ack).end;
   acked_.end = std::min(ack.end, sent_);
   brake_.handled(acked_.end - std::min(before, acked_.end));
@@ -53,7 +43,7 @@ bool Downstream::receive(const wire::Ack& ack, Instant now) {
 Instant Downstream::holds_writes_until(Instant now) {
   const Offset end = context_->copy.end();
   const Instant until = brake_.holds_until(end, now);
-  if (cursor_ || end - acked_.end > context_->options.frame_bytes) return until;
+  if (pieces_.walking() || end - acked_.end > context_->options.frame_bytes) return until;
   brake_.forgive();
   return {};
 }
@@ -70,8 +60,8 @@ bool Downstream::has_room() const {
 
 Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now) {
   const std::size_t window = context_->options.unconfirmed_bytes * (waited_for ? 1 : kCatchUpWindows);
-  if (!pinned_) send_stream(rounds, sync_to, window, now);
-  const bool more_pieces = cursor_ && send_piece(now);
+  if (!pieces_.pinned()) send_stream(rounds, sync_to, window, now);
+  const bool more_pieces = pieces_.walking() && send_piece(now);
   const Duration keep_alive = context_->timing().keep_alive;
   if (now >= sent_at_ + keep_alive) nudge(now);
   return more_pieces ? now : sent_at_ + keep_alive;
@@ -85,7 +75,7 @@ void Downstream::nudge(Instant now) {
 void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now) {
   const Stream& stream = context_->copy.stream();
   // A piece is stamped with the stream's very end, so a follower that takes pieces gets unsealed bytes too.
-  const Offset goal = cursor_ ? stream.end() : std::max(sent_, rounds.sealed_end());
+  const Offset goal = pieces_.walking() ? stream.end() : std::max(sent_, rounds.sealed_end());
   // A follower that is far behind syncs as it goes, or its progress would not show.
   const auto sync_due = [&] {
     return (sync_asked_ < sync_to && sync_to <= sent_) ||
@@ -113,29 +103,9 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
 }
 
 bool Downstream::send_piece(Instant now) {
-  if (!pinned_ && sent_ < context_->copy.end()) return false;
-  if (piece_frames_ - acked_.piece_frames >= kPieceFramesInFlight || !has_room()) return false;
-
-  piece_.clear();
-  const Dataset& dataset = context_->copy.stream().dataset;
-  const std::uint64_t repeated = dataset.repeated_bytes();
-  const SnapshotCursor::Step step = cursor_->next(piece_, 2 * context_->options.step_bytes());
-  brake_.handled(piece_.size(), dataset.repeated_bytes() - repeated);
-  pinned_ = step == SnapshotCursor::Step::kPinned;
-  const bool done = step == SnapshotCursor::Step::kDone;
-  using Ends = wire::Piece::Ends;
-  std::string_view rest = piece_;
-  do {
-    const std::string_view part = rest.substr(0, context_->options.frame_bytes);
-    rest.remove_prefix(part.size());
-    const Ends ends = !rest.empty() ? Ends::kNothing : done ? Ends::kSnapshot : Ends::kPiece;
-    wire::send(context_->host, link_, wire::Piece{ends}, part);
-    ++piece_frames_;
-  } while (!rest.empty());
+  if (!pieces_.pinned() && sent_ < context_->copy.end()) return false;
+  if (!has_room() || !pieces_.send(brake_)) return false;
   sent_at_ = now;
-
-  if (done) cursor_.reset();
-  if (done || piece_.size() > context_->options.frame_bytes) std::string().swap(piece_);
   return true;
 }
 

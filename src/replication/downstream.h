@@ -5,6 +5,7 @@
 #include "replication/brake.h"
 #include "replication/frames.h"
 #include "replication/log_replay.h"
+#include "replication/piece_sender.h"
 #include "replication/rounds.h"
 
 namespace quorate::replication {
@@ -16,7 +17,7 @@ class Downstream {
 
   LinkId link() const { return link_; }
   const wire::Ack& acked() const { return acked_; }
-  bool taking_snapshot() const { return cursor_ != nullptr; }
+  bool taking_snapshot() const { return pieces_.walking(); }
   // It is so far behind that the stream comes from the log on disk.
   bool replaying() const { return replay_ && !replay_->failed(); }
   bool replay_failed() const { return replay_ && replay_->failed(); }
@@ -27,7 +28,7 @@ class Downstream {
   // False if it acknowledges what was never sent.
   bool receive(const wire::Ack& ack, Instant now);
   // False if it is not repairing itself, or the request is malformed.
-  bool receive(const wire::Wanted& wanted);
+  bool receive(const wire::Wanted& wanted) { return pieces_.receive(wanted); }
   // Sends what the link has room for, asking for a sync through `sync_to`. Returns when to call again.
   Instant send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now);
   // Sends an empty batch, which the follower answers at once. If an earlier packet was lost, in either
@@ -56,12 +57,7 @@ class Downstream {
   Brake brake_;
 
   std::optional<LogReplay> replay_;
-  bool repairs_;
-  std::string wanted_;
-  std::unique_ptr<SnapshotCursor> cursor_;
-  bool pinned_ = false;  // The stream waits, so that the next piece gets the same stamp.
-  std::uint64_t piece_frames_ = 0;
-  std::string piece_;
+  PieceSender pieces_;
 };
 
 }  // namespace quorate::replication

@@ -5,6 +5,7 @@
 
 #include "replication/context.h"
 #include "replication/frames.h"
+#include "replication/piece_receiver.h"
 #include "replication/primary_watch.h"
 
 namespace quorate::replication {
@@ -43,8 +44,6 @@ class Follower {
   bool take(const wire::Batch& batch);
   bool take(const wire::Piece& piece);
   bool begin_repair(const wire::Welcome& welcome);
-  bool ask_for_dirty_keys();
-  void end_pieces();
   void report_advance(Instant now);
   bool acknowledge();
   bool apply_now(Instant now);  // False if that spoiled the copy.
@@ -68,21 +67,15 @@ class Follower {
   struct Session {
     LinkId link;
     CopyId next_copy;
-    struct {
-      CopyId copy;
-      unsigned requests = 0;
-      std::optional<std::size_t> asked;  // How many keys the request that is being answered named.
-      std::optional<bool> covered;       // Whether that was still all of them when its first piece came.
-    } repair;
+    CopyId repaired_copy;
     bool welcomed = false;
     Round round;
     Round urgent;            // The latest round that was.
     bool leisurely = false;  // As the latest batch was.
     bool sync = false;
     bool batch_came = false;
-    bool nudged = false;  // The primary wants an answer, even if there is no news.
-    std::string piece;
-    std::uint64_t piece_frames = 0;
+    bool nudged = false;                  // The primary wants an answer, even if there is no news.
+    std::optional<PieceReceiver> pieces;  // Set once it is welcomed.
     std::deque<Owed> owed;
     wire::Ack acked;
     std::size_t gained = 0;  // Bytes, since the last Advanced.

@@ -1,0 +1,54 @@
+#include "replication/piece_receiver.h"
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr unsigned kMaxRepairRequests = 8;
+
+}  // namespace
+
+bool PieceReceiver::ask_for_dirty_keys() {
+  Copy& copy = context_->copy;
+  if (copy.dirty_keys() == nullptr || asked_) return true;
+  if (!copy.apply_committed() || ++requests_ > kMaxRepairRequests) return false;
+  const std::string names = copy.dirty_keys()->names();
+  if (names.size() > wire::Wanted::kMaxBytes) return false;
+  asked_ = copy.dirty_keys()->count();
+  std::string_view rest = names;
+  do {
+    const std::string_view part = rest.substr(0, context_->options.frame_bytes);
+    rest.remove_prefix(part.size());
+    wire::send(context_->host, link_, wire::Wanted{rest.empty()}, part);
+  } while (!rest.empty());
+  return true;
+}
+
+bool PieceReceiver::take(const wire::Piece& piece) {
+  Copy& copy = context_->copy;
+  if (!copy.partial() || (copy.dirty_keys() != nullptr && !asked_)) return false;
+  ++frames_;
+  std::string_view entries = piece.bytes;
+  if (piece.ends == wire::Piece::Ends::kNothing || !piece_.empty()) entries = piece_.append(entries);
+  if (piece.ends == wire::Piece::Ends::kNothing) return true;
+  if (!copy.add_piece(entries)) return false;
+  piece_ = std::string();
+  // From its first piece on, the primary's cursor sees to the keys that turn dirty.
+  if (asked_ && !covered_.has_value())
+    covered_ = copy.dirty_keys()->count() == asked_ || QUORATE_BROKEN("N4_passed");
+  if (piece.ends == wire::Piece::Ends::kSnapshot) end_pieces();
+  return true;
+}
+
+void PieceReceiver::end_pieces() {
+  asked_.reset();
+  if (std::exchange(covered_, std::nullopt).value_or(true)) return context_->copy.end_rebuild();
+  QUORATE_PROBE("repair_asked_again");
+}
+
+void PieceReceiver::describe(wire::Ack& ack) const {
+  if (context_->copy.disk().snapshot_has_room()) ack.piece_frames = frames_;
+}
+
+}  // namespace quorate::replication
