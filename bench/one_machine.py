@@ -32,8 +32,8 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Bench]]:
-    """Gives the harness's Cluster and Bench, once the keys are loaded."""
+def new_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, str, Path]]:
+    """Gives the harness's Cluster, the address for its clients, and a folder for their files."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as cleanup:
         folder = Path(arguments.dir or cleanup.enter_context(tempfile.TemporaryDirectory(prefix="quorate-")))
@@ -46,13 +46,25 @@ def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Ben
             cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False, host=host)
         cluster.start()
         cluster.create(arguments.shards, replicas=2)
+        yield cluster, cluster.add_gateway().address if arguments.gateway else cluster.address, folder
 
-        options = {name: getattr(arguments, name) for name in ("rate", "keys", "connections")}
-        seed = cluster.add_gateway().address if arguments.gateway else cluster.address
-        traffic = Bench([seed], folder, threads=4, duration=86400, **options)
-        cleanup.callback(traffic.close)
+
+@contextlib.contextmanager
+def running_load(arguments: argparse.Namespace, address: str, folder: Path) -> Iterator[Bench]:
+    options = {name: getattr(arguments, name) for name in ("rate", "keys", "connections")}
+    with contextlib.closing(Bench([address], folder, threads=4, duration=86400, **options)) as traffic:
         traffic.wait_running()
-        yield cluster, traffic
+        yield traffic
+
+
+@contextlib.contextmanager
+def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Bench]]:
+    """Gives the harness's Cluster and Bench, once the keys are loaded."""
+    with (
+        new_cluster(arguments) as (cluster, address, folder),
+        running_load(arguments, address, folder) as load,
+    ):
+        yield cluster, load
 
 
 @contextlib.contextmanager

@@ -115,7 +115,9 @@ def main() -> None:
     elif given.step == "load":
         seed = int(given.at or time.time()) if given.seed is None else given.seed
         size = (given.rate, given.connections, given.keys, given.seconds)
-        load = traffic.Load(*size, given.at, seed, given.history, given.options, gateway=given.gateway)
+        load = traffic.Load(
+            *size, given.at, seed, given.history, given.options, gateway=given.gateway, prober=True
+        )
         sys.exit(series.run(plan, load, series.parse(given.faults), given.every))
     elif given.step == "create" and plan.leads:
         nodes.create(plan, given.spares)

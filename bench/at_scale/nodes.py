@@ -14,7 +14,7 @@ from pathlib import Path
 
 from harness import QUORATE
 from harness.node import node_command, remove_rings
-from harness.process import Process
+from harness.process import Process, signal_at_once
 
 from .plan import Node, Plan, sleep_until
 
@@ -128,8 +128,7 @@ def fault(plan: Plan, action: str, target: str, at: float, seconds: float) -> No
     before = plan.status() if plan.leads and action in ("kill", "pause", "mark") else None
     sleep_until(at)
     began = at or time.time()
-    for pid in pids:
-        os.kill(pid, SIGNALS[action])
+    signal_at_once(pids, SIGNALS[action])
     if plan.leads:
         addresses = [node.address for node in chosen]
         plan.record(
@@ -137,8 +136,7 @@ def fault(plan: Plan, action: str, target: str, at: float, seconds: float) -> No
         )
     if action == "pause" and seconds:
         time.sleep(seconds)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        signal_at_once(pids, signal.SIGCONT)
         if plan.leads:
             plan.record("fault", {"at": began + seconds, "what": "resume"})
     print(f"{action}: {len(pids)} nodes here, of {len(chosen)}")

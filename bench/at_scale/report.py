@@ -124,7 +124,7 @@ def show(folders: list[Path], picture: Path | None, between: list[float]) -> Non
             )
             show_load(group)
     if gather(folders, "events"):
-        spans.show(origin, faults, reports, events)
+        spans.show(origin, faults, reports, gather(folders, "prober"), events)
     else:
         print("No events were recorded, so faults are not judged")
     for group in together(gather(folders, "usage"), gap=0.5):

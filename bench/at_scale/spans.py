@@ -124,10 +124,17 @@ def show_events(span: Span, events: list[Any], hit: dict[str, str]) -> None:
     print(" ", "; ".join(parts) or "no suspicion, FAIL, eviction or take-over")
 
 
-def show(origin: float, faults: list[Any], reports: list[Any], events: list[Any]) -> None:
+def show_prober(span: Span, probers: list[Any]) -> float:
+    worst = max(outages_in(span, probers)[0].values(), default=0)
+    print(f"  The prober's longest gap between two writes to a shard was {worst:.0f} ms")
+    return worst
+
+
+def show(origin: float, faults: list[Any], reports: list[Any], probers: list[Any], events: list[Any]) -> None:
     starts = [fault["at"] for fault in faults] + [math.inf]
     print("Before any fault")
     show_shards(Span(origin, starts[0]), reports, {})
+    show_prober(Span(origin, starts[0]), probers)
     show_requests(Span(origin, starts[0]), reports)
     show_events(Span(origin, starts[0]), events, {})
     worst = collections.defaultdict(list)
@@ -138,6 +145,7 @@ def show(origin: float, faults: list[Any], reports: list[Any], events: list[Any]
             hit, kinds = ids_hit(fault), damage(fault)
         print(f"At {span.start - origin:.1f} s: {fault['what']}", f"({len(hit)} nodes)" if kinds else "")
         worst[f"Outage after {name}"].append(show_shards(span, reports, kinds))
+        worst[f"Prober's outage after {name}"].append(show_prober(span, probers))
         worst[f"Slowest request after {name}"].append(show_requests(span, reports))
         show_events(span, events, hit)
     for name, times in worst.items():

@@ -8,6 +8,7 @@ import urllib.request
 from dataclasses import dataclass
 
 from harness import QUORATE, BenchRun, wait_until
+from harness.bench import prober_options
 from harness.process import Process
 
 from .plan import Plan, sleep_until
@@ -27,6 +28,7 @@ class Load:
     options: list[str]
     name: str = "bench"
     gateway: bool = False
+    prober: bool = False
 
 
 def start_gateway(plan: Plan, port: int) -> Process:
@@ -74,6 +76,10 @@ def run(plan: Plan, load: Load) -> int:
         seeds = [f"127.0.0.1:{port}"] if load.gateway else plan.seeds
         stem = plan.out / f"{load.name}-{host}-{time.time_ns()}"
         processes.append(BenchRun([*seeds, *command, *load.options], stem))
+    if load.prober and load.seconds and plan.here(plan.generators[0]):
+        times = [f"--duration={load.seconds}", f"--start-at={load.at}"]
+        stem = plan.out / f"prober-{time.time_ns()}"
+        processes.append(BenchRun([*plan.seeds, *prober_options(len(plan.nodes) // 3), *times], stem))
     if load.history and plan.keeps_history:
         name = plan.out / f"history-{time.time_ns()}"
         sleep_until(load.at)

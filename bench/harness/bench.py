@@ -57,6 +57,12 @@ class BenchRun(Process):
         self.kill()
 
 
+def prober_options(shards: int) -> list[str]:
+    """For a client that writes to every shard each 20 to 50 ms, the more seldom the more shards there are."""
+    every = min(max(shards // 10, 20), 50)
+    return flags({"probe_every": every, "threads": 1, "connections": shards, "keys": 100000})
+
+
 class Bench(BenchRun):
     """A light load that goes on until it is stopped. An option such as value_size=500 gives --value-size 500."""
 

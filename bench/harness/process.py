@@ -5,6 +5,7 @@ import re
 import signal
 import ssl
 import subprocess
+import sys
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -20,6 +21,17 @@ def flags(settings: Mapping[str, object]) -> list[str]:
         for name, value in settings.items()
         for word in ("--" + name.replace("_", "-"), *([] if value is True else [str(value)]))
     ]
+
+
+def signal_at_once(pids: Sequence[int], number: int) -> None:
+    """Sends at real-time priority, if that is allowed. Otherwise the first victims' peers hold up the later signals."""
+    try:
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    except PermissionError:
+        print("Real-time priority is not allowed, so the signals may be spread out", file=sys.stderr)
+    for pid in pids:
+        os.kill(pid, number)
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
 
 class Process:

@@ -27,6 +27,7 @@ struct BenchArguments {
   double duration = 10;
   double warmup = 0;
   double timeout = 3;
+  unsigned probe_every = 0;
   bool json = false;
   bool no_read_back = false;
 };
@@ -35,7 +36,10 @@ const bench::Options& complete(const Arguments& arguments, BenchArguments& given
   bench::Options& options = given.options;
   for (const std::string& address : given.addresses) options.seeds.push_back(client::parse_address(address));
   options.access = client::Access::load(given.access);
-  options.mix = bench::Mix::parse(given.workload);
+  options.probe_every = std::chrono::milliseconds(given.probe_every);
+  if (given.probe_every != 0 && (arguments.given("--rate") || arguments.given("--workload")))
+    throw std::invalid_argument("--probe-every takes the place of --rate and --workload");
+  options.mix = bench::Mix::parse(given.probe_every != 0 ? "incr" : given.workload);
   if (!arguments.given("--seed")) options.seed = os::entropy<std::uint32_t>();
   if (arguments.given("--gigabytes"))
     options.keys = static_cast<std::uint64_t>(given.gigabytes * 1e9 / kBytesPerPair);
@@ -78,6 +82,10 @@ Action define_bench(Arguments& arguments) {
                      "HOST:PORT of one or more nodes of any Redis-compatible cluster");
   arguments.optional("--workload", given->workload, bench::Mix::names());
   arguments.optional("--rate", options.rate, "Operations a second, or 0 for flat out").within(0, 1e8);
+  arguments
+      .optional("--probe-every", given->probe_every,
+                "In place of a workload, write to every shard each so many milliseconds")
+      .within(0, 60000);
   arguments.optional("--duration", given->duration, "Seconds to measure, or 0 to preload only")
       .within(0, 1e6);
   arguments.optional("--warmup", given->warmup, "Seconds of load before that").within(0, 1e6);

@@ -5,7 +5,7 @@ import json
 import time
 
 import pytest
-from harness import Bench, quorate
+from harness import Bench, BenchRun, quorate
 
 # Per 100 operations. Three are transactions of an HSET and an HINCRBY, and five SETs are fare holds.
 MIX = {
@@ -78,6 +78,23 @@ def test_an_outage_is_charged_to_its_shard_and_to_latency(make_cluster, load):
     assert report["writes"]["p99_ms"] > 1000 and report["errors"] == 0
 
 
+def test_a_prober_writes_to_every_shard_in_turn_and_times_the_gaps(make_cluster, folder):
+    cluster = make_cluster(shards=3, replicas=0)
+    arguments = [cluster.address, "--probe-every=20", "--duration=3", "--threads=2", "--timeout=60"]
+    with contextlib.closing(BenchRun(arguments, folder / "prober")) as prober:
+        prober.wait_running()
+        for node in cluster.nodes:
+            node.pause()
+        time.sleep(0.5)
+        for node in cluster.nodes:
+            node.resume()
+        report = prober.finish(stop=False)
+    for shard in report["shards"]:
+        assert shard["operations"] == pytest.approx(150, rel=0.2)
+        assert shard["longest_write_outage_ms"] > 400
+    assert report["checks"]["keys_read_back"] == 3
+
+
 def test_an_outage_behind_a_gateway_is_charged_to_its_real_shard(make_cluster, folder):
     cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
     gateway, stalled = cluster.add_gateway(hold_time=60), cluster.primary(1)
@@ -99,6 +116,7 @@ def test_an_outage_behind_a_gateway_is_charged_to_its_real_shard(make_cluster, f
         ("nowhere", "HOST:PORT"),
         ("{} --workload gte", "Choose from"),
         ("{} --rate -1", "--rate"),
+        ("{} --probe-every 20 --rate 5", "takes the place of"),
         ("{}", "refused"),
     ],
 )

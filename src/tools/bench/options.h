@@ -32,6 +32,7 @@ struct Options {
   unsigned wait = 0;            // The replicas that a WAIT after each write asks for.
   bool wait_for_disks = false;  // That is a WAITAOF, which asks for the primary's disk too.
   bool lazy_map = false;
+  Duration probe_every{};  // Unless that is zero, the whole load is one INCR on each shard so often.
 
   Duration duration = 10s;
   Duration warmup = 0s;

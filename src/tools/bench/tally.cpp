@@ -52,6 +52,11 @@ void ShardTally::write_acknowledged(Instant due, Instant now) {
   if (last_wanted_ > last_acknowledged_) waiting_since_ = now;
 }
 
+void ShardTally::probe_acknowledged(Instant now) {
+  close(now);
+  waiting_since_ = any_waiting_since_ = now;
+}
+
 void ShardTally::close(Instant now) {
   if (any_waiting_since_ != kNever)
     longest_with_overtaken =

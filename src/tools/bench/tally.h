@@ -70,6 +70,7 @@ class ShardTally {
  public:
   void write_wanted(Instant due);
   void write_acknowledged(Instant due, Instant now);
+  void probe_acknowledged(Instant now);  // A prober's outage is the whole gap between two of these.
   void write_failed() { --unanswered_; }
   void close(Instant now);  // An outage that has not ended counts up to now.
   ShardTally& operator+=(const ShardTally& other);

@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <openssl/sha.h>
 
+#include <set>
+#include <stdexcept>
+
 #include "base/prefetch.h"
 #include "os/clock.h"
 #include "os/entropy.h"
@@ -59,6 +62,21 @@ std::optional<Operation> Traffic::draw() {
   if (table == Table::kPosition) prefetch(&positions_[index]);
   if (table == Table::kTrip) prefetch(&trips_[index]);
   return make(kind, table, by_cell(table) ? population_.driver(share_.rank(index)) : index);
+}
+
+std::vector<Operation> Traffic::probes(const Shards& shards) const {
+  std::set<std::size_t> wanted;
+  for (std::size_t shard = thread_; shard < shards.slots.size(); shard += options_.threads) {
+    if (!(shards.slots[shard] & SlotSet(options_.slots.first, options_.slots.last)).empty())
+      wanted.insert(shard);
+  }
+  std::vector<Operation> probes;
+  for (std::uint32_t index = 0; !wanted.empty(); ++index) {
+    if (index == share_.size()) throw std::runtime_error("some shard has none of the keys; give more --keys");
+    const std::optional<Operation> operation = make(Kind::kIncrement, Table::kLimit, index);
+    if (operation && wanted.erase(shards.of_slot[operation->slot]) > 0) probes.push_back(*operation);
+  }
+  return probes;
 }
 
 // Offers `pick` each of this thread's keys in the tables in use, and for a cell each batch of its drivers.

@@ -9,6 +9,7 @@
 #include "resp/reply.h"
 #include "tools/bench/ledger.h"
 #include "tools/bench/population.h"
+#include "tools/bench/shards.h"
 
 namespace quorate::tools::bench {
 
@@ -22,6 +23,8 @@ class Traffic {
   Traffic(const Options& options, const Population& population, unsigned thread);
 
   std::optional<Operation> draw();  // Nothing if the key falls outside the slots in use.
+  // A write for each of this thread's shards. Throws std::runtime_error if one has none of its keys.
+  std::vector<Operation> probes(const Shards& shards) const;
   Source preload();
   Source read_back();  // Every key that the run wrote.
   Source clean_up();

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kTick = 5ms;
 constexpr unsigned kTicksPerRetry = 2;
 constexpr unsigned kTicksPerSweep = 20;
+constexpr Duration kLateAfter = 40ms;
 constexpr Duration kStalledAfter = 100ms;
 constexpr Duration kReconnectAfter = 20ms;
 constexpr unsigned kConnectsPerTick = 4;  // For each pool.
@@ -32,10 +33,10 @@ void Router::tick() {
     pool.stalled = (pool.load() != 0 || pool.stalled) && now_ > pool.progress_at + kStalledAfter;
     if (pool.stalled) stalled_load_ += static_cast<std::int64_t>(pool.load());
     if (pool.slots != 0) {
-      if (!pool.reachable || (pool.stalled && !options_.lazy_map)) {
-        troubled = true;
+      troubled |= !pool.reachable || (pool.stalled && !options_.lazy_map);
+      // Nodes that freeze together stall one by one, and none of them should be asked for the map.
+      if (!pool.reachable || pool.stalled || (pool.load() != 0 && now_ > pool.progress_at + kLateAfter))
         watcher_.in_trouble(pool.address);
-      }
       connect(pool, kConnectsPerTick);
     } else {
       reroute(pool);

@@ -49,6 +49,7 @@ Worker::Worker(const Options& options, const Population& population, const Shard
       shards_(shards),
       timeline_(timeline),
       traffic_(options, population, thread),
+      probes_(probing() ? traffic_.probes(shards) : std::vector<Operation>()),
       widths_(deal_connections(options, shards, thread)),
       capacity_(std::reduce(widths_.begin(), widths_.end(), std::int64_t{0}) * options.pipeline),
       router_(options, shards, widths_, watcher, traffic_, *this) {
@@ -83,31 +84,36 @@ void Worker::work_through(Phase phase, const Source& source, Duration patience) 
 void Worker::run(double rate, Instant start, Instant end) {
   phase_ = Phase::kRun;
   start_ = start;
+  const bool flat_out = rate == 0 && !probing();
   router_.set_policy({.pipeline = options_.pipeline,
                       .wait = options_.wait,
                       .timeout = options_.timeout,
-                      .due_when_sent = rate == 0});
+                      .due_when_sent = flat_out});
   ::prctl(PR_SET_TIMERSLACK, 1);
 
   // Arrivals are a Poisson process, as from many independent users.
   Random random(os::entropy());
   const Instant begin = start - options_.warmup;
   double elapsed_micros = 0;
-  Instant due = rate == 0 ? kNever : begin;
+  Instant due = flat_out || (probing() && probes_.empty()) ? kNever : begin;
+  std::size_t probed = 0;
   for (Instant now = os::now(); now < end && !os::interrupted(); now = os::now()) {
-    if (rate == 0 && now >= begin) fill(now);
+    if (flat_out && now >= begin) fill(now);
     for (int draws = 0; due <= now && draws < kDrawsPerTurn; ++draws) {
-      const std::optional<Operation> operation = traffic_.draw();
+      const std::optional<Operation> operation =
+          probing() ? probes_[probed++ % probes_.size()] : traffic_.draw();
       if (!operation) continue;
       offer(*operation, due);
-      elapsed_micros -= std::log(1 - random.fraction()) * 1e6 / rate;
+      elapsed_micros += probing() ? 1000 * millis(options_.probe_every) / static_cast<double>(probes_.size())
+                                  : -std::log(1 - random.fraction()) * 1e6 / rate;
       due = begin + Duration(static_cast<std::int64_t>(elapsed_micros));
     }
     sample_at(now);
     router_.turn(due);
   }
+  const Instant ended = os::now();
   while (router_.outstanding() > 0) router_.turn(kNever);
-  for (ShardTally& shard : tally_.shards) shard.close(os::now());
+  for (ShardTally& shard : tally_.shards) shard.close(probing() ? ended : os::now());
   timeline_.submit(interval_, sample_);
 }
 
@@ -140,8 +146,10 @@ void Worker::succeeded(const Operation& operation, Verdict verdict, const Answer
   if (!operation.measured) return;
   ShardTally& shard = tally_.shards[shards_.of_slot[operation.slot]];
   ++shard.operations;
+  if (probing()) shard.probe_acknowledged(now);
   // With no rate, `due` is when it was sent, which says nothing of the writes that are still queued.
-  if (operation.write()) shard.write_acknowledged(options_.rate == 0 ? Instant() : operation.due, now);
+  if (operation.write() && !probing())
+    shard.write_acknowledged(options_.rate == 0 ? Instant() : operation.due, now);
   (operation.write() ? sample_at(now).writes : sample_at(now).reads).add(now - operation.due);
 }
 

@@ -31,6 +31,7 @@ class Worker final : Router::Observer {
   void retrying(std::string_view cause) override;
   void sent(unsigned operations) override;
 
+  bool probing() const { return options_.probe_every > 0s; }
   void work_through(Phase phase, const Source& source, Duration patience);
   void fill(Instant now);
   void offer(Operation operation, Instant due);
@@ -41,6 +42,7 @@ class Worker final : Router::Observer {
   const Shards& shards_;
   Timeline& timeline_;
   Traffic traffic_;
+  const std::vector<Operation> probes_;  // They take turns, evenly spaced.
   const std::vector<unsigned> widths_;
   const std::int64_t capacity_;  // Operations in flight when every connection has a full batch.
   Router router_;
