@@ -97,9 +97,10 @@ void Executor::set_time(Instant now, std::int64_t unix_micros, bool known) {
   parts.now_us = unix_micros;
   parts.now_ms = unix_micros / 1000;
   parts.shard_backlog.trim(now);
+  parts.transactions.versions.age(now);
   if (parts.lua && !parts.lua->reusable()) parts.lua.reset();
   parts.db.set_prompt_expiry(parts.notifier.reports_expiry());
-  if (parts.listening && !parts.notifier.enabled() && parts.transactions.watched_keys() == 0 &&
+  if (parts.listening && !parts.notifier.enabled() && !parts.transactions.watches_any() &&
       parts.waiters.size() == 0) {
     parts.listening = false;
     parts.db.set_listener(nullptr);

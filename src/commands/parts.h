@@ -133,7 +133,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   Users users;
   DenialLog denials;
   absl::flat_hash_set<Session*> sessions;
-  Transactions transactions;
+  Transactions transactions{options.seed};
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.
   Waiters waiters;
   keyspace::KeyList keys_read;

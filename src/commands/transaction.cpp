@@ -85,17 +85,20 @@ void Transactions::Watchers::fail() const {
 }
 
 void Transactions::key_changed(std::string_view key) {
+  versions.key_changed(key);
   if (watched_.empty()) return;
   if (const auto found = watched_.find(key); found != watched_.end()) found->second.fail();
 }
 
 void Transactions::keys_dropping(const keyspace::Keyspace& db) {
+  versions.forget_if([&](Slot slot, std::string_view key) { return db.peek(slot, key) != nullptr; });
   for (const auto& [key, watchers] : watched_) {
     if (db.peek(watchers.slot, key) != nullptr) watchers.fail();
   }
 }
 
 void Transactions::fail_watches_in(SlotTest chosen) {
+  versions.forget_if([&](Slot slot, std::string_view /*key*/) { return chosen(slot); });
   for (const auto& [key, watchers] : watched_) {
     if (chosen(watchers.slot)) watchers.fail();
   }

@@ -10,6 +10,7 @@
 #include "commands/call.h"
 #include "commands/executor.h"
 #include "commands/string_map.h"
+#include "commands/watch_versions.h"
 #include "keyspace/keyspace.h"
 
 namespace quorate::commands {
@@ -47,6 +48,8 @@ struct Transaction {
 
 class Transactions {
  public:
+  explicit Transactions(std::uint64_t run) : versions(run) {}
+
   Transaction& of(Session& session);  // Made on first use.
   // Ends MULTI and every watch.
   void end(Session& session);
@@ -60,6 +63,10 @@ class Transactions {
 
   std::size_t watched_keys() const { return watched_.size(); }
   std::size_t watching_clients() const { return watching_clients_; }
+  // Whether it must hear of changes.
+  bool watches_any() const { return !watched_.empty() || versions.size() > 0; }
+
+  WatchVersions versions;
 
  private:
   struct Watchers {

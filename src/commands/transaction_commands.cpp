@@ -1,6 +1,8 @@
 // MULTI, EXEC and WATCH. Whatever refuses a transaction does so before its first command, or undoes it.
 #include <fmt/core.h>
 
+#include <array>
+
 #include "commands/families.h"
 #include "commands/parts.h"
 
@@ -43,6 +45,47 @@ void watch(Call& call) {
     parts.transactions.watch(call.session, call.slot, key);
   }
   parts.listen();
+  call.reply.ok();
+}
+
+// GATEWAY WATCH and GATEWAY SINCE need the rights that a WATCH would. `args` are one word and then the keys.
+bool may_watch(Call& call, Args args) {
+  Executor::Parts& parts = call.executor.parts();
+  const std::optional<std::string> denial =
+      call.session.authenticated
+          ? parts.deny(call.session, *parts.table.find(std::array{std::string_view("watch")}), args)
+          : std::string(text_of(resp::Reason::kNoAuth));
+  if (denial) call.fail(*denial);
+  return !denial;
+}
+
+void refine_watch_by_version(Executor& executor, const Session& session, Args args, Need& need) {
+  refine_watch(executor, session, args.subspan(1), need);
+}
+
+void watch_by_version(Call& call) {
+  if (!may_watch(call, call.args.subspan(1))) return;
+  Executor::Parts& parts = call.executor.parts();
+  for (const std::string_view key : call.args.subspan(2)) {
+    if (has_expired(parts, call.slot, key)) call.db.find(key);
+    parts.transactions.versions.watch(call.slot, key, parts.now);
+  }
+  parts.listen();
+  call.reply.bulk(parts.transactions.versions.version());
+}
+
+// From here to the EXEC they are ordinary watches.
+void present_version(Call& call) {
+  if (!call.session.in_multi) return call.fail("ERR GATEWAY SINCE without MULTI");
+  Executor::Parts& parts = call.executor.parts();
+  Transaction& transaction = *call.session.transaction;
+  if (!may_watch(call, call.args.subspan(2))) return void(transaction.rejected = true);
+  transaction.watch_failed |= transaction.bytes() > parts.options.max_transaction_bytes;
+  for (const std::string_view key : call.args.subspan(3)) {
+    if (transaction.watch_failed && !transaction.watches.empty()) break;
+    parts.transactions.watch(call.session, call.slot, key);
+    transaction.watch_failed |= !parts.transactions.versions.unchanged_since(call[2], key);
+  }
   call.reply.ok();
 }
 
@@ -153,6 +196,13 @@ constexpr Command kTransactionCommands[] = {
     {"watch", -2, kControl | kNoMulti | kRouted | kFast, kTransactionGroup, kAllKeys, watch, "key [key ...]",
      "Makes the next EXEC fail if one of the keys changes first.", refine_watch},
     {"unwatch", 1, kNoScript | kFast, kTransactionGroup, kNoKeys, unwatch, "", "Forgets all watched keys."},
+    {"gateway|watch", -3, kControl | kNoAuth | kNoMulti | kRouted | kFast, Group::kConnection, Keys{2, -1},
+     watch_by_version, "key [key ...]",
+     "For gateways: watches the keys for no connection, and gives a version for GATEWAY SINCE.",
+     refine_watch_by_version},
+    {"gateway|since", -4, kControl | kNoAuth | kFast, Group::kConnection, Keys{3, -1}, present_version,
+     "version key [key ...]",
+     "For gateways: makes this transaction fail if one of the keys may have changed since that version."},
 };
 
 }  // namespace

@@ -116,11 +116,23 @@ def test_transactions_and_watches(gateway, client):
     assert client.call("WATCH", "{a}1") == "OK" and transaction(("INCR", "{a}1")) == [2]
     assert client.call("WATCH", "{a}1") == "OK" and gateway.call("INCR", "{a}1") == 3
     assert transaction(("INCR", "{a}1")) is None
-    # The link of a watch that was dropped is lent again, and must bring no watch along.
+    # A watch that was dropped must not bear on a later transaction.
     assert client.pipeline([("WATCH", "{a}1"), ("UNWATCH",), ("INCR", "{a}1")]) == ["OK", "OK", 4]
     assert client.call("WATCH", "{a}2") == "OK" and transaction(("INCR", "{a}1")) == [5]
     assert client.call("WATCH", "a") == "OK" and client.call("WATCH", "b").code == "CROSSSLOT"
     assert transaction(("INCR", "a")) == [1]
+
+
+def test_open_watches_take_no_links(gateway, client):
+    assert client.call("INCR", "{a}0") == 1
+    with contextlib.ExitStack() as stack:
+        watchers = [stack.enter_context(gateway.connect()) for _ in range(100)]
+        assert all(
+            watcher.call("WATCH", f"{{a}}{number % 2}") == "OK" for number, watcher in enumerate(watchers)
+        )
+        assert gateway.metric("links") < 20 and client.call("INCR", "{a}0") == 2
+        results = [watcher.pipeline([("MULTI",), ("INCR", "{a}n"), ("EXEC",)])[-1] for watcher in watchers]
+        assert results[0::2] == [None] * 50 and results[1::2] == [[count] for count in range(1, 51)]
 
 
 def test_scripts_and_functions_work_on_every_shard(cluster, client):

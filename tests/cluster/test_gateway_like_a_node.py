@@ -49,10 +49,12 @@ def test_a_request_that_needs_a_new_link_is_served_long_after_a_half_close(make_
         assert client.call("SET", "k", 0) == "OK"
         cluster.nodes[0].pause()
         client.send(("EVAL", "return 1", 0), ("WATCH", "k"), ("MULTI",), ("INCR", "k"), ("EXEC",))
+        client.send(("QUORATE", "STATUS"))  # It takes a private link.
         client.socket.shutdown(socket.SHUT_WR)
         time.sleep(0.4)
         cluster.nodes[0].resume()
         assert [client.read() for _ in range(5)][1:] == ["OK", "OK", "QUEUED", [1]]
+        assert "protocol_level" in client.read()
 
 
 def test_a_stopping_gateway_waits_for_replies_that_are_still_in_the_kernel(make_cluster):
@@ -96,8 +98,11 @@ def test_a_node_does_not_close_a_gateways_idle_link(make_cluster):
     cluster = make_cluster(shards=1, replicas=0, idle_timeout="1s")
     with cluster.add_gateway().connect() as client:
         assert client.call("WATCH", "k") == "OK"
+        listing = cluster.primary().call("CLIENT", "LIST").splitlines()
+        (link,) = (line.split()[0] for line in listing if "cmd=gateway|watch" in line)
         with cluster.primary().connect() as idle, pytest.raises(ConnectionError):
             idle.read()
+        assert link in cluster.primary().call("CLIENT", "LIST").split()
         assert client.pipeline([("MULTI",), ("INCR", "k"), ("EXEC",)])[-1] == [1]
 
 

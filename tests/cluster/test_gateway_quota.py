@@ -78,7 +78,7 @@ def test_one_users_blocked_clients_leave_a_private_link_for_another(make_cluster
         for _ in range(45):
             stack.enter_context(connect_as(gateway, "worker")).send(("BLPOP", "jobs", 0))
         wait_until(lambda: cluster.primary().info()["blocked_clients"] == "40", "all links to be taken")
-        assert stack.enter_context(connect_as(gateway, "trips")).call("WATCH", "k") == "OK"
+        assert stack.enter_context(connect_as(gateway, "trips")).call("BLPOP", "k", 0.01) is None
         assert cluster.primary().info()["blocked_clients"] == "40"
 
 

@@ -5,7 +5,7 @@
 namespace quorate::gateway {
 
 std::size_t Client::memory() const {
-  return request_bytes() + replies.bytes() + gathered_bytes +
+  return request_bytes() + replies.bytes() + gathered_bytes + (watches ? watches->versions.size() : 0) +
          (transaction ? transaction->commands.size() : 0) + (subscriber ? subscriber->bytes() : 0) +
          (socket != nullptr ? socket->unsent_bytes() + socket->backlog_bytes() : 0);
 }

@@ -62,6 +62,14 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
     std::set<std::string> evaluated;      // The hashes of those that go with their bodies.
   };
+  struct Watches {
+    Slot slot;
+    bool on_link;           // They are held on a private link, since the nodes may give no versions.
+    std::size_t count = 0;  // WATCH commands that have not failed.
+    bool failed = false;
+    std::string versions;  // A GATEWAY SINCE for each that has been answered, encoded.
+    std::uint32_t version_count = 0;
+  };
   // A command for every shard.
   struct FanOut {
     SlotSet left = SlotSet::all();  // No part has answered for them yet.
@@ -148,9 +156,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<FanOut> fan_out;
   std::unique_ptr<Confirming> confirming;
   std::unique_ptr<Transaction> transaction;
-  std::optional<Slot> watched_slot;
-  std::size_t watches = 0;  // WATCH commands that have not failed.
-  bool watch_failed = false;
+  std::unique_ptr<Watches> watches;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;
   std::optional<std::string> stream_ids;  // A reply that says what `$` stands for in the next XREAD.

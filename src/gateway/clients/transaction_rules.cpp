@@ -1,6 +1,7 @@
 // MULTI and WATCH. The gateway queues a transaction itself, and sends all of it with its EXEC.
 #include <fmt/core.h>
 
+#include "base/testing.h"
 #include "gateway/clients/call.h"
 
 namespace quorate::gateway {
@@ -19,7 +20,7 @@ void multi(Call& call) {
 }
 
 // A watch may be ended only when no WATCH is under way.
-bool may_end(Call& call) { return !call.client.watched_slot || call.await_quiet(); }
+bool may_end(Call& call) { return !call.client.watches || call.await_quiet(); }
 
 void discard(Call& call) {
   if (!call.client.transaction) return call.fail("ERR DISCARD without MULTI");
@@ -34,23 +35,48 @@ void unwatch(Call& call) {
   call.reply.ok();
 }
 
+// `version` and `keys` are encoded.
+void keep_version(Client::Watches& watches, std::string_view version, std::string_view keys,
+                  std::size_t count) {
+  if (QUORATE_BROKEN("N7_version")) return;
+  resp::append_header(watches.versions, '*', count + 3);
+  watches.versions.append("$7\r\nGATEWAY\r\n$5\r\nSINCE\r\n").append(version).append(keys);
+  ++watches.version_count;
+}
+
 void watch(Call& call) {
   Client& client = call.client;
   if (client.transaction) {
     client.transaction->rejected = true;
     return call.fail("ERR Command 'watch' not allowed inside a transaction");
   }
-  if (call.cross_slot || client.watched_slot.value_or(call.slot) != call.slot) return call.fail(kCrossSlot);
-  client.watched_slot = call.slot;
-  ++client.watches;
-  const std::array requests{&call.request()};
-  requests.front()->carrier = Command::Carrier::kWatch;
-  call.send_all(requests, [&client](std::span<const std::string> parts, resp::Writer& reply) {
+  if (call.cross_slot || (client.watches && client.watches->slot != call.slot)) return call.fail(kCrossSlot);
+  if (!client.watches) {
+    client.watches = std::make_unique<Client::Watches>(
+        Client::Watches{call.slot, call.parts.dialler.level < kThirdProtocolLevel});
+  }
+  ++client.watches->count;
+  Command& request = call.request();
+  std::string keys;
+  if (client.watches->on_link) {
+    request.carrier = Command::Carrier::kWatch;
+  } else {
+    QUORATE_PROBE("a gateway watches by version");
+    append_bulks(keys, call.args.subspan(1));
+    request.arguments.insert(0, "$7\r\nGATEWAY\r\n");
+    ++request.argument_count;
+  }
+  call.send_all(std::array{&request}, [&client, keys = std::move(keys), count = call.size() - 1](
+                                          std::span<const std::string> parts, resp::Writer& reply) {
+    Client::Watches& watches = *client.watches;
+    if (!parts.front().starts_with('-')) {
+      if (!watches.on_link) keep_version(watches, parts.front(), keys, count);
+      return reply.ok();
+    }
     reply.raw(parts.front());
-    if (!parts.front().starts_with('-')) return;
     // A failed WATCH has no effect, except on a transaction that was sent before the client could know.
-    client.watch_failed |= client.transaction || client.socket->backlog_bytes() > 0;
-    if (--client.watches == 0 && !client.watch_failed) client.watched_slot.reset();
+    watches.failed |= client.transaction || client.socket->backlog_bytes() > 0;
+    if (--watches.count == 0 && !watches.failed) client.watches.reset();
   });
 }
 
@@ -72,14 +98,14 @@ void exec(Call& call) {
   Client& client = call.client;
   if (!client.transaction) return call.fail("ERR EXEC without MULTI");
   Client::Transaction& transaction = *client.transaction;
-  const Slot slot = client.watched_slot.value_or(transaction.slot);
-  if ((client.watched_slot || slot == kNoSlot) && !call.await_quiet()) return;
+  const Slot slot = client.watches ? client.watches->slot : transaction.slot;
+  if ((client.watches || slot == kNoSlot) && !call.await_quiet()) return;
   call.slot = slot;
   if (transaction.rejected) {
     call.fail(text_of(resp::Reason::kAborted));
   } else if (transaction.cross_slot || (transaction.slot != kNoSlot && transaction.slot != slot)) {
     call.fail(kCrossSlot);
-  } else if (client.watch_failed) {
+  } else if (client.watches && client.watches->failed) {
     call.reply.null_array();
   } else if (!call.may_publish(transaction.publishes)) {
     if (call.put_off) return;
@@ -97,10 +123,13 @@ void exec(Call& call) {
       if (needed) request.expectation.push_back(sha);
     }
     if (!request.expectation.empty()) request.expectation.insert(request.expectation.begin(), "SCRIPTS");
-    if (client.watched_slot) request.carrier = Command::Carrier::kWatched;
+    if (const std::unique_ptr<Client::Watches> watches = std::move(client.watches)) {
+      if (watches->on_link) request.carrier = Command::Carrier::kWatched;
+      request.preamble += watches->versions;
+      request.preamble_commands += watches->version_count;
+    }
     // The next WATCH needs this one's link to be free, and a script with no key may touch any.
-    if (client.watched_slot || slot == kNoSlot) call.run_alone();
-    client.watched_slot.reset();
+    if (request.carrier == Command::Carrier::kWatched || slot == kNoSlot) call.run_alone();
     transaction.evaluated.empty() ? call.send(request) : send_with_bodies(call, request);
   }
   end_transaction(call);
@@ -142,9 +171,8 @@ void enqueue(Call& call) {
 void end_transaction(Call& call) {
   Client& client = call.client;
   client.transaction.reset();
-  client.watch_failed = false;
-  client.watches = 0;
-  if (std::exchange(client.watched_slot, std::nullopt)) call.parts.forwarder.end_watch(client);
+  if (const auto watches = std::move(client.watches); watches && watches->on_link)
+    call.parts.forwarder.end_watch(client);
 }
 
 }  // namespace quorate::gateway

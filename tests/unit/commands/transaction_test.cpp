@@ -1,4 +1,5 @@
 #include "base/entry.h"
+#include "commands/watch_versions.h"
 #include "unit/commands/fixture.h"
 
 namespace quorate::commands {
@@ -77,6 +78,69 @@ TEST_F(TransactionTest, AWatchSurvivesWhatDoesNotChangeItsKey) {
   serve(Tenure(1), SlotSet::all() - slot_of("other"));
   EXPECT_EQ(transact({"set w 2"}), "[OK]");
   EXPECT_EQ(executor.counts().watched_keys, 0);
+}
+
+class VersionTest : public TransactionTest {
+ protected:
+  // No connection watches afterwards, and time passes, as between a gateway's WATCH and its EXEC.
+  std::string take_version() {
+    const resp::Reply version = link_.reply_to({"gateway", "watch", "w"});
+    advance(1);
+    return version.text;
+  }
+  bool holds(const std::string& version) {
+    link_.run("multi");
+    link_.run("set other 1");
+    EXPECT_EQ(link_.run_args({"gateway", "since", version, "w"}), "OK");
+    return link_.run("exec") == "[OK]";
+  }
+
+ private:
+  Client& link_ = client();
+};
+
+TEST_F(VersionTest, FailsWheneverItsKeyMayHaveChanged) {
+  const std::vector<std::function<void()>> events = {
+      [&] { run("set w 2"); },
+      [&] { run("set w 2"), take_version(); },
+      [&] { run("flushall"); },
+      [&] { advance(101); },
+      [&] { serve(Tenure(2), SlotSet::all()); },
+      [&] {
+        serve(Tenure(2), SlotSet::all() - slot_of("w"));
+        serve(Tenure(2), SlotSet::all());
+      },
+      [&] { stopped = slot_of("w"); },
+  };
+  for (const auto& event : events) {
+    run("set w 1 px 100");
+    const std::string version = take_version();
+    EXPECT_TRUE(holds(version));
+    advance(1);
+    event();
+    EXPECT_FALSE(holds(version)) << &event - events.data();
+  }
+}
+
+TEST_F(VersionTest, CountsOnlyInTheRunThatGaveIt) {
+  std::string version = take_version();
+  take_version();
+  EXPECT_TRUE(holds(version));
+  EXPECT_FALSE(holds(version.substr(1)));
+  version[0] ^= 1;
+  EXPECT_FALSE(holds(version));
+}
+
+TEST(WatchVersions, ForgetOldKeysAndStayBounded) {
+  WatchVersions versions(1);
+  versions.watch(0, "w", Instant());
+  const std::string version = versions.version();
+  versions.age(Instant() + WatchVersions::kLife);
+  EXPECT_TRUE(versions.unchanged_since(version, "w"));
+  versions.age(Instant() + 2 * WatchVersions::kLife);
+  EXPECT_FALSE(versions.unchanged_since(version, "w"));
+  for (int i = 0; i < 100; ++i) versions.watch(0, std::string(1 << 20, 'k') + std::to_string(i), Instant());
+  EXPECT_LE(versions.size() << 20, 2 * WatchVersions::kBytes);
 }
 
 TEST_F(TransactionTest, ARefusedWatchLeavesLaterTransactionsAlone) {

@@ -1,0 +1,41 @@
+#include "commands/watch_versions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace quorate::commands {
+
+void WatchVersions::watch(Slot slot, std::string_view key, Instant now) {
+  if (generations_[0].contains(key)) return;
+  const auto old = generations_[1].extract(key);
+  if (young_bytes_ >= kBytes) start_generation(now);
+  generations_[0].try_emplace(key, old ? old.mapped() : Listing{next_, slot});
+  young_bytes_ += cost_of(key);
+  ages_at_ = std::min(ages_at_, now + kLife);
+}
+
+std::string WatchVersions::version() {
+  std::string bytes(2 * sizeof next_, '\0');
+  store(bytes.data(), run_);
+  store(bytes.data() + sizeof run_, next_++);
+  return bytes;
+}
+
+bool WatchVersions::unchanged_since(std::string_view version, std::string_view key) const {
+  if (version.size() != 2 * sizeof next_ || load<std::uint64_t>(version.data()) != run_) return false;
+  for (const StringMap<Listing>& keys : generations_) {
+    if (const auto listed = keys.find(key); listed != keys.end())
+      return listed->second.since <= load<std::uint64_t>(version.data() + sizeof run_);
+  }
+  return false;
+}
+
+void WatchVersions::start_generation(Instant now) {
+  generations_[1] = std::exchange(generations_[0], {});
+  young_bytes_ = 0;
+  ages_at_ = size() == 0 ? kNever : now + kLife;
+}
+
+}  // namespace quorate::commands
