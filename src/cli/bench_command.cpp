@@ -121,6 +121,9 @@ Action define_bench(Arguments& arguments) {
       .within(0, kSlotCount - 1);
   arguments.optional("--last-slot", options.slots.last, "Use no key above this slot")
       .within(0, kSlotCount - 1);
+  arguments.flag("--confine", options.confine,
+                 "Put all the keys in those slots, in place of skipping the others");
+  arguments.flag("--varied-values", options.varied_values, "Write values that differ, and compress to half");
   arguments.optional("--start-at", options.start_at, "After the preload, wait for this Unix time");
   arguments.flag("--await-input", options.await_input,
                  "After the preload, wait for a line on standard input");

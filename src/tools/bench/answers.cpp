@@ -92,7 +92,7 @@ Verdict Traffic::judge_count(const Operation& operation, std::int64_t count) {
 bool Traffic::well_formed(const Operation& operation, const Token& reply, std::size_t size) const {
   return reply.type == Type::kBulk && reply.text.size() == size &&
          reply.text.substr(8, 8) == population_.key(operation.table, operation.tag).tag() &&
-         reply.text.substr(kStampSize) == population_.filler(size).substr(kStampSize);
+         reply.text.substr(kStampSize) == population_.filler(size, operation.tag).substr(kStampSize);
 }
 
 Verdict Traffic::judge_position(const Operation& operation, const Token& reply) {

@@ -23,7 +23,9 @@ struct Options {
   unsigned value_size = 100;
   unsigned largest_value_size = 0;  // If it is larger, positions have sizes from the one to the other.
   unsigned members = 0;             // In every hash, map cell and stream. Zero gives Tollgate's varied sizes.
+  bool varied_values = false;       // They compress to half. Otherwise they are alike but for their stamps.
   SlotRange slots{0, kSlotCount - 1};
+  bool confine = false;  // All the keys are in those slots. Otherwise the keys of other slots are skipped.
 
   unsigned threads = 4;
   unsigned connections = 0;  // In all. Zero picks enough for the cluster's size.

@@ -1,7 +1,10 @@
 #include "tools/bench/population.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
+#include <stdexcept>
 
 #include "os/entropy.h"
 
@@ -14,12 +17,31 @@ constexpr std::string_view kPrefixes[kTables] = {"pos:{", "trp:{", "hld:{", "lim
 constexpr std::uint64_t kShuffle = 2654435761;
 constexpr double kSmallestCell = 50;
 constexpr double kLargestCell = 5000;
+constexpr std::string_view kAlphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+// Far more than a compressor remembers.
+constexpr std::uint32_t kVariedFillers = 16 << 20;
 
-std::string random_text(Random& random, std::size_t size) {
-  constexpr std::string_view kAlphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+std::string random_text(Random& random, std::size_t size, std::string_view alphabet = kAlphabet) {
   std::string text(size, ' ');
-  for (char& letter : text) letter = kAlphabet[random.below(kAlphabet.size())];
+  for (char& letter : text) letter = alphabet[random.below(alphabet.size())];
   return text;
+}
+
+// A CRC is linear, so each half of a tag makes its own contribution to the slot.
+std::vector<std::uint32_t> tags_in(SlotRange slots, std::uint64_t count) {
+  constexpr std::uint32_t kHalves = 1 << 16;
+  std::vector<std::vector<std::uint32_t>> lows(kSlotCount);
+  for (std::uint32_t low = 0; low < kHalves; ++low) lows[tag_slot(low) ^ tag_slot(0)].push_back(low);
+  std::vector<std::uint32_t> tags;
+  for (std::uint32_t high = 0; high < kHalves && tags.size() < count; ++high) {
+    const Slot base = tag_slot(high << 16);
+    for (unsigned slot = slots.first; slot <= slots.last; ++slot) {
+      for (const std::uint32_t low : lows[slot ^ base]) tags.push_back(high << 16 | low);
+    }
+  }
+  if (tags.size() < count)
+    throw std::invalid_argument(fmt::format("--confine can put {} drivers in these slots", tags.size()));
+  return tags;
 }
 
 }  // namespace
@@ -58,13 +80,19 @@ std::uint32_t ZipfShare::draw(Random& random) const {
   return std::min(static_cast<std::uint32_t>(index), size_ - 1);
 }
 
-Population::Population(const Options& options) : keys_(options.keys), members_(options.members) {
+Population::Population(const Options& options)
+    : keys_(options.keys),
+      members_(options.members),
+      filler_starts_(options.varied_values ? kVariedFillers : 1) {
+  if (options.confine) confined_tags_ = tags_in(options.slots, keys_);
   Random fresh(os::entropy());
   run_ = random_text(fresh, 5);
 
   Random random(options.seed);
   for (std::uint32_t& salt : salts_) salt = random();
-  filler_ = random_text(random, std::max({options.value_size, options.largest_value_size, 300U}));
+  const unsigned longest = std::max({options.value_size, options.largest_value_size, 300U});
+  filler_ = options.varied_values ? random_text(fresh, longest + filler_starts_, kAlphabet.substr(0, 16))
+                                  : random_text(random, longest);
   for (std::uint64_t start = 0; start < keys_;) {
     cell_starts_.push_back(start);
     const double varied = kSmallestCell * std::pow(kLargestCell / kSmallestCell, random.fraction());
@@ -74,7 +102,12 @@ Population::Population(const Options& options) : keys_(options.keys), members_(o
 }
 
 std::uint32_t Population::tag(Table table, std::uint32_t number) const {
-  return number * kShuffle + salts_[static_cast<std::size_t>(table)];
+  const std::uint64_t shuffled = number * kShuffle + salts_[static_cast<std::size_t>(table)];
+  return confined_tags_.empty() ? shuffled : confined_tags_[shuffled % confined_tags_.size()];
+}
+
+std::string_view Population::filler(std::size_t size, std::uint32_t salt) const {
+  return {filler_.data() + (salt * kShuffle >> 8 & (filler_starts_ - 1)), size};
 }
 
 std::uint32_t Population::driver(std::uint32_t rank) const { return (rank * kShuffle + salts_[0]) % keys_; }

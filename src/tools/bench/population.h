@@ -69,7 +69,8 @@ class Population {
   std::uint32_t cells() const { return cell_starts_.size() - 1; }
 
   unsigned trip_fields(std::uint32_t tag) const { return members_ != 0 ? members_ : 10 + tag % 11; }
-  std::string_view filler(std::size_t size) const { return {filler_.data(), size}; }
+  // With varied values, it depends on `salt`.
+  std::string_view filler(std::size_t size, std::uint32_t salt = 0) const;
   const std::string& run() const { return run_; }
 
  private:
@@ -78,6 +79,8 @@ class Population {
   std::string run_;
   std::array<std::uint32_t, kTables> salts_;
   std::vector<std::uint32_t> cell_starts_;  // And the end of the last.
+  std::vector<std::uint32_t> confined_tags_;
+  std::uint32_t filler_starts_;  // A power of two.
   std::string filler_;
 };
 

@@ -45,6 +45,7 @@ void append_bulk(std::string& out, std::string_view text) {
 }  // namespace
 
 std::string_view Traffic::value(const Operation& operation, std::size_t size) {
+  if (options_.varied_values) population_.filler(size, operation.tag).copy(value_.data(), size);
   write_hex(value_.data(), operation.version);
   write_hex(value_.data() + 8, operation.tag);
   return {value_.data(), size};
@@ -76,7 +77,7 @@ void Traffic::write_load(const Operation& operation, std::string& out) {
     append_bulk(out, number(operation.version));
     for (unsigned field = 0; field < plain_fields; ++field) {
       append_bulk(out, field_name(field));
-      append_bulk(out, population_.filler(12));
+      append_bulk(out, population_.filler(12, operation.tag * 31 + field));
     }
     return;
   }
