@@ -15,6 +15,7 @@
 
 namespace quorate::sim {
 
+class Cores;
 class Process;
 
 struct Folder {
@@ -52,6 +53,7 @@ struct Machine {
   DiskTrouble disk_trouble = DiskTrouble::kNone;
   bool disk_troubled_this_run = false;
   Duration sync_time{};
+  Cores* cores = nullptr;  // Null if its threads cost nothing.
 
   Process* process = nullptr;  // Null while it is down.
 

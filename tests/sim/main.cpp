@@ -6,6 +6,7 @@
 
 #include "sim/hooks.h"
 #include "sim/rack_loss.h"
+#include "sim/scorecard.h"
 #include "sim/sweep.h"
 #include "sim/trial.h"
 
@@ -29,9 +30,12 @@ constexpr const char* kUsage = R"(usage: simulate [OPTION...]
   --per-host N     nodes to a host (default: a 35th of --nodes, whose default is 540)
   --capacity N     packets a second that a host can send, and receive (default: no limit)
   --queue N        packets that may wait at a host, each way (default 10000)
+  --cores N        cores to a host, on which each wake-up costs time (default: threads cost nothing)
   --latency N      microseconds one way, at most (default 200)
   --stagger N      a cut reaches the other hosts one by one, over N milliseconds
   --return N       then bring the rack back, and watch for N seconds
+
+  --scorecard ROWS instead, print the rows of the scorecard of health that match this regular expression
 )";
 
 struct Arguments {
@@ -40,6 +44,7 @@ struct Arguments {
   bool list_probes = false;
   std::optional<Loss> loss;
   RackLoss rack;
+  std::optional<std::string> scorecard;
 };
 
 void break_rule(const std::string& name) {
@@ -60,7 +65,7 @@ Loss loss_named(const std::string& name) {
 }
 
 Arguments parse(int count, char** words) {
-  constexpr std::array<option, 18> kOptions{{{"seed", required_argument, nullptr, 's'},
+  constexpr std::array<option, 20> kOptions{{{"seed", required_argument, nullptr, 's'},
                                              {"seeds", required_argument, nullptr, 'n'},
                                              {"nodes", required_argument, nullptr, 'N'},
                                              {"plan", required_argument, nullptr, 'P'},
@@ -76,6 +81,8 @@ Arguments parse(int count, char** words) {
                                              {"latency", required_argument, nullptr, 'l'},
                                              {"stagger", required_argument, nullptr, 'g'},
                                              {"return", required_argument, nullptr, 'R'},
+                                             {"cores", required_argument, nullptr, 'C'},
+                                             {"scorecard", required_argument, nullptr, 'S'},
                                              {"break", required_argument, nullptr, 'b'}}};
   Arguments arguments;
   Sweep& sweep = arguments.sweep;
@@ -99,6 +106,8 @@ Arguments parse(int count, char** words) {
     if (key == 'l') arguments.rack.latency = Duration(std::max(2, std::stoi(optarg)));
     if (key == 'g') arguments.rack.stagger = std::chrono::milliseconds(std::stoi(optarg));
     if (key == 'R') arguments.rack.watch_return = std::chrono::seconds(std::stoi(optarg));
+    if (key == 'C') arguments.rack.cores_per_host = std::max(0, std::stoi(optarg));
+    if (key == 'S') arguments.scorecard = optarg;
     if (key == '?') throw std::invalid_argument("bad option");
   }
   if (optind < count) throw std::invalid_argument(std::string("stray argument ") + words[optind]);
@@ -126,18 +135,22 @@ int run_rack_loss(const Arguments& arguments) {
   setting.loss = *arguments.loss;
   setting.seed = arguments.sweep.first_seed;
   if (arguments.sweep.nodes > 0) setting.nodes = std::max(21U, arguments.sweep.nodes);
-  try {
-    const Aftermath aftermath = lose_a_rack(setting, arguments.detail.value_or(Detail::kSilent));
-    fmt::print("{}{}\n", aftermath.timeline, aftermath.summary());
-    return aftermath.shards_down == 0 ? 0 : 1;
-  } catch (const Violation& violation) {
-    fmt::print("FAILED: {}: {}\n", violation.kind, violation.detail);
-    return 1;
-  }
+  const Aftermath aftermath = lose_a_rack(setting, arguments.detail.value_or(Detail::kSilent));
+  fmt::print("{}{}\n", aftermath.timeline, aftermath.summary());
+  return aftermath.shards_down == 0 ? 0 : 1;
+}
+
+int run_scorecard(const Arguments& arguments) {
+  Scorecard wanted{.rows = *arguments.scorecard, .first_seed = arguments.sweep.first_seed};
+  if (arguments.sweep.seeds > 0) wanted.seeds = static_cast<unsigned>(arguments.sweep.seeds);
+  if (arguments.detail) wanted.detail = *arguments.detail;
+  print_scorecard(wanted);
+  return 0;
 }
 
 int run(const Arguments& arguments) {
   if (arguments.loss) return run_rack_loss(arguments);
+  if (arguments.scorecard) return run_scorecard(arguments);
   if (arguments.sweep.seeds > 0) {
     const Tally tally = run_sweep(arguments.sweep);
     print(tally, arguments.list_probes);
@@ -159,6 +172,9 @@ int run(const Arguments& arguments) {
 int main(int count, char** words) {
   try {
     return quorate::sim::run(quorate::sim::parse(count, words));
+  } catch (const quorate::sim::Violation& violation) {
+    fmt::print("FAILED: {}: {}\n", violation.kind, violation.detail);
+    return 1;
   } catch (const std::invalid_argument& error) {
     fmt::print(stderr, "simulate: {}\n{}", error.what(), quorate::sim::kUsage);
     return 2;

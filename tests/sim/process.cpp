@@ -38,6 +38,7 @@ Process::Process(World& world, Machine& machine)
   Random& random = world.stage.random;
   set_lag(world.plan.thread_lag);
   disk_speed_changed();
+  cores_changed();
   mount_ = std::make_unique<Mount>(machine.folder.volume, machine.rings, machine.disk_trouble, random);
   // One machine in four has no io_uring.
   if (random.chance(0.75)) mount_->on_durable_write = [this] { log_thread_.wake(); };
@@ -150,6 +151,12 @@ void Process::disk_speed_changed() {
   for (Thread* thread : threads(Part::kDisk)) thread->set_lag(machine_.sync_time);
 }
 
+void Process::cores_changed() {
+  if (machine_.cores == nullptr) return;
+  for (Thread* thread : threads(Part::kAll))
+    thread->run_on(*machine_.cores, thread == &bus_thread_ || thread == &table_thread_);
+}
+
 void Process::set_clock_rate(int percent) {
   clock_.set_rate(percent);
   for (Thread* thread : threads(Part::kAll)) thread->wake();
@@ -189,6 +196,7 @@ void Process::request(std::string verb, std::string json, Answered answered) {
 
 Instant Process::bus_turn() {
   cluster::Output output = agent_->turn(clock_.now());
+  bus_thread_.charge(output.datagrams.size() + output.knocks.size());
   for (cluster::Datagram& datagram : output.datagrams) world_.send(*this, std::move(datagram));
   for (const Address& to : output.knocks) world_.knock(*this, to);
   if (output.save) save(std::move(*output.save));

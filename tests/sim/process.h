@@ -91,6 +91,7 @@ class Process {
   void resume(Part part);
   void set_lag(Duration lag);
   void disk_speed_changed();
+  void cores_changed();
   void set_clock_rate(int percent);
   void ask_for(replication::AckAfter rule);
   void jump_clock(Duration ahead);

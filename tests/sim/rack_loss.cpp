@@ -29,6 +29,11 @@ class Observer {
   Observer(const RackLoss& setting, Detail detail) : world_(plan_for(setting), detail), clients_(world_) {
     create_cluster(world_);
     world_.network.limit(setting.capacity);
+    std::map<unsigned, Nodes> hosts;
+    for (const NodeNumber node : world_.all()) hosts[world_.machine(node).host].push_back(node);
+    for (const auto& [number, nodes] : hosts) {
+      if (setting.cores_per_host > 0) cores_.push_back(&world_.share_cores(nodes, setting.cores_per_host));
+    }
     clients_.start();
     world_.run_for(3s);
   }
@@ -39,6 +44,7 @@ class Observer {
     const unsigned take_overs = world_.events("take-over");
     const unsigned renewals = world_.events("renewal");
     world_.network.take_totals();
+    take_work();
     world_.filter = [this](NodeNumber, NodeNumber, std::string_view bytes) {
       Kind& kind = kinds_[kind_of(bytes)];
       if (kind.sent++ == 0) kind.name = words(message_in(bytes));
@@ -47,7 +53,9 @@ class Observer {
     const BusMeter meter(world_);
     lost_at_ = world_.stage.now();
     suspicions_before_ = world_.events("suspect");
-    result_.timeline = "     s  shards down  suspicions  datagrams  link packets  overflowed  longest wait\n";
+    result_.timeline =
+        "     s  shards down  suspicions  datagrams  link packets  overflowed  longest wait  wake-ups  core "
+        "ms\n";
     world_.stage.after(kRow, [this] { add_row(); });
     const bool recovered = stagger > 0s ? cut_host_by_host(rack, stagger) : lose_at_once(rack, loss);
     if (recovered) world_.run_for(kAfterwards);
@@ -100,13 +108,23 @@ class Observer {
         clients_.slots(), [&](Slot slot) { return world_.history.last_write(slot) <= lost_at_; }));
   }
 
+  Cores::Totals take_work() {
+    Cores::Totals sum;
+    for (Cores* cores : cores_) {
+      const Cores::Totals more = cores->take_totals();
+      sum = {sum.wake_ups + more.wake_ups, sum.used + more.used};
+    }
+    return sum;
+  }
+
   void add_row() {
+    const Cores::Totals work = take_work();
     const Network::Totals row = world_.network.take_totals();
     const unsigned suspicions = world_.events("suspect") - suspicions_before_ - result_.suspicions;
-    result_.timeline +=
-        fmt::format("{:6.2f} {:12} {:11} {:10} {:13} {:11} {:10} ms\n",
-                    seconds(world_.stage.now() - lost_at_), shards_down(), suspicions, row.datagrams,
-                    row.link_packets, row.overflowed, to_millis(row.longest_wait));
+    result_.timeline += fmt::format("{:6.2f} {:12} {:11} {:10} {:13} {:11} {:10} ms {:9} {:8}\n",
+                                    seconds(world_.stage.now() - lost_at_), shards_down(), suspicions,
+                                    row.datagrams, row.link_packets, row.overflowed,
+                                    to_millis(row.longest_wait), work.wake_ups, to_millis(work.used));
     result_.suspicions += suspicions;
     Network::Totals& sum = result_.packets;
     sum = {sum.datagrams + row.datagrams, sum.link_packets + row.link_packets,
@@ -135,6 +153,7 @@ class Observer {
 
   World world_;
   Clients clients_;
+  std::vector<Cores*> cores_;
   Instant lost_at_;
   unsigned suspicions_before_ = 0;
   std::map<std::size_t, Kind> kinds_;

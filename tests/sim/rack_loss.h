@@ -10,6 +10,7 @@ struct RackLoss {
   Loss loss = Loss::kKill;
   Capacity capacity;
   unsigned nodes_per_host = 0;  // Zero spreads the nodes over 35 hosts.
+  unsigned cores_per_host = 0;  // Zero makes threads cost nothing.
   Duration latency = 200us;
   Duration stagger{};  // Of a partition.
   std::uint64_t seed = 1;

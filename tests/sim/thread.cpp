@@ -30,7 +30,25 @@ void Thread::post(Task task) {
 void Thread::wake() {
   if (waking_ || stopped_ || pauses_ > 0) return;
   waking_ = true;
-  stage_.after(stage_.random.between(lag_ / 2, lag_), [this] { run(); });
+  stage_.after(stage_.random.between(lag_ / 2, lag_), [this] { cores_ ? queue_for_a_core() : run(); });
+}
+
+void Thread::run_on(Cores& cores, bool favoured) {
+  cores_ = &cores;
+  favoured_ = favoured;
+}
+
+void Thread::queue_for_a_core() {
+  if (stage_.now() < busy_until_)
+    return stage_.after(busy_until_ - stage_.now(), [this] { queue_for_a_core(); });
+  const auto work = [this, since = stage_.now()] {
+    waited_ += stage_.now() - since;
+    messages_ = pauses_ > 0 ? 0 : inbox_.size();
+    run();
+    busy_until_ = stage_.now() + kCostOfWaking + kCostOfMessage * static_cast<std::int64_t>(messages_);
+    return busy_until_ - stage_.now();
+  };
+  cores_->ask(work, favoured_);
 }
 
 void Thread::resume() {

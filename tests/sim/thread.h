@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "sim/cores.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {
@@ -37,12 +38,17 @@ class Thread {
 
   // Waking takes between half of this and all of it.
   void set_lag(Duration lag) { lag_ = lag; }
+  // From now on each wake-up waits for one of these, and costs time there.
+  void run_on(Cores& cores, bool favoured);
+  void charge(std::size_t messages) { messages_ += messages; }  // For those that the present turn sends.
+  Duration waited() const { return waited_; }                   // For a core, in all.
   // Pauses nest.
   void pause() { ++pauses_; }
   void resume();
   void stop();
 
  private:
+  void queue_for_a_core();
   void run();
   void arm();
   void check_for_spinning();
@@ -54,6 +60,11 @@ class Thread {
   std::vector<Task> inbox_;
   std::vector<Task> running_;
   Duration lag_{};
+  Cores* cores_ = nullptr;
+  bool favoured_ = false;
+  std::size_t messages_ = 0;
+  Instant busy_until_{};
+  Duration waited_{};
   Instant wanted_ = kNever;  // By `clock_`.
   Instant armed_ = kNever;   // By the stage's time.
   Instant counting_since_;

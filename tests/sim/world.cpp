@@ -120,6 +120,15 @@ void World::start(NodeNumber node) {
   machine.process = &processes_.emplace_back(*this, machine);
 }
 
+Cores& World::share_cores(const Nodes& nodes, unsigned count) {
+  Cores& cores = cores_.emplace_back(stage, count);
+  for (const NodeNumber node : nodes) {
+    machines_[node].cores = &cores;
+    if (process(node) != nullptr) process(node)->cores_changed();
+  }
+  return cores;
+}
+
 void World::end_process(Machine& machine) {
   if (machine.process == nullptr) return;
   machine.past_runs.push_back(machine.process->agent().map().node(machine.folder.id)->run);

@@ -62,6 +62,8 @@ class World {
     return plan.replication.ack_after == replication::AckAfter::kDisk && !asked_for_memory_;
   }
   void set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time);
+  // From now on the threads of these nodes share that many cores, and are charged for each wake-up.
+  Cores& share_cores(const Nodes& nodes, unsigned count);
   // From the node's next start.
   void set_disk_size(NodeNumber node, std::uint64_t bytes) { machines_[node].folder.volume.capacity = bytes; }
 
@@ -146,6 +148,7 @@ class World {
   std::unordered_map<WriteId, Origin> origins_;
   std::map<ShardId, std::map<NodeNumber, Position>> received_;  // The furthest that each node has followed.
   std::vector<std::uint64_t> bus_bytes_;
+  std::deque<Cores> cores_;
   std::deque<Socket> sockets_;
   std::deque<Process> processes_;
   bool asked_for_memory_ = false;

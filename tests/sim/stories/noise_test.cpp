@@ -1,4 +1,5 @@
 // A busy or noisy cluster is not mistaken for a sick machine, and does not hide one.
+#include "sim/faults/noise.h"
 #include "sim/stories/ward.h"
 
 namespace quorate::sim {
@@ -35,17 +36,6 @@ STORY(Sickness, SlightLossEverywhereSeldomCostsACopyThoughEachLossTakes200Millis
   EXPECT_LE(evictions, kRuns);
 }
 
-// As at a real peak: round trips take several milliseconds, and now and then a machine's queues swell.
-void swell_now_and_then(Story& story) {
-  Stage& stage = story.stage;
-  const Duration by = stage.any_scale(3ms, 40ms);
-  const Nodes host{stage.pick(story.all())};
-  const auto id =
-      story.network.impair(host, story.all(), {.loss = 0, .delay = by / 2, .least_delay = by / 2}, true);
-  stage.after(stage.any_scale(50ms, 800ms), [&story, id] { story.network.mend(id); });
-  stage.after(stage.random.between(0ms, 100ms), [&story] { swell_now_and_then(story); });
-}
-
 // Until then shards compare noise with the calm before it, and some of it passes for sickness.
 constexpr Duration kOnset = 6s;
 
@@ -79,28 +69,13 @@ STORY(Sickness, BusyMachinesAreLeftAloneButASickOneAmongThemIsNot) {
   }
 }
 
-// As measured at a real peak: round trips take 5 to 10 ms, and now and then a host is three to ten times
-// slower for some hundreds of milliseconds.
-void lag_now_and_then(Story& story, NodeNumber host) {
-  Stage& stage = story.stage;
-  stage.after(stage.random.between(0ms, 2s), [&story, &stage, host] {
-    const Duration by = stage.any_scale(15ms, 68ms);
-    const auto id =
-        story.network.impair({host}, story.all(), {.loss = 0, .delay = by / 2, .least_delay = by / 2}, true);
-    stage.after(stage.random.between(100ms, 500ms), [&story, id, host] {
-      story.network.mend(id);
-      lag_now_and_then(story, host);
-    });
-  });
-}
-
 const Plan kPeak{.shards = 5, .racks = 5, .latency = 5ms};
 
 STORY(Sickness, ThePeaksNoiseCostsNoCopyEvenWithSlightLossEverywhere) {
   for (const double loss : {0.0, 0.01}) {
     Ward ward(kPeak);
     ward.network.impair(ward.all(), ward.all(), {.loss = loss}, true);
-    for (const NodeNumber node : ward.all()) lag_now_and_then(ward, node);
+    lag_now_and_then(ward);
     ward.run_for(kOnset);
     const unsigned evictions = ward.events("evict");
     ward.run_for(60s);
@@ -112,7 +87,7 @@ STORY(Sickness, ALossyMachineIsFoundAmidThePeaksNoise) {
   for (const double loss : {0.05, 0.1, 0.2}) {
     for (const std::size_t rank : {0, 1}) {
       Ward ward(kPeak);
-      for (const NodeNumber node : ward.all()) lag_now_and_then(ward, node);
+      lag_now_and_then(ward);
       ward.run_for(10s);
       const NodeNumber sick = ward.copies(0)[rank];
       const auto harm = ward.network.impair({sick}, ward.all_but({sick}), {.loss = loss});
