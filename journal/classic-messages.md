@@ -56,9 +56,23 @@ Each cell is the range of the three runs. Times are medians.
 A direct `PUBLISH` now waits for a sync on three copies, as a gateway's always did. Through a gateway a message is written twice. The long delays of 0.2.1 are the Python subscriber falling behind.
 Neither path has been tuned. A gateway could send a `PUBLISH` straight to its hub's shard, and that shard could append it in the same entry, which would save the second write.
 
+## A client that publishes from two shards
+
+A gateway waited a second at most for the first shard's messages to arrive, and subscribers could then hear the second shard's first.
+
+| Option | Verdict |
+| --- | --- |
+| Wait without a limit, or refuse the second request | A dead shard would stop the writes of every pooled connection that had published there |
+| A notice of loss whenever the gateway stops waiting | It closes other clients' subscribers at any slow failover |
+| The hub remembers each client's last turn | It would have to remember every client for good |
+| Replies name their messages, and the next message waits for those at the hub (P6) | Chosen. The gateway no longer waits or asks at all |
+
+A stored reply does not hold the names. A repeat names the last message of each origin that the shard still keeps, which covers the request's own unless a hub has them.
+A hub used to decline an early message, and its publisher offered its whole queue again. A client that alternates between two shards through a hub's failover would cost one such exchange for each message, so the hub now holds early offers itself.
+
+A shard that is down can also hold a confirmed message while other publishers are heard. No node knows whether it does, so P7 closes the subscribers once. Closing them at the first news failed `test_a_writes_last_message_outlives_its_primary`, whose shard restarts, so a shard gets the 6 s that a silent hub gets.
+`models/trail.pml` has 1.4 million states. The simulator catches `P6_after` at seed 3 and `P6_repeat` at seed 141. It has no shard that goes down, so P7 has only the model and a test on real nodes.
+
 ## What is left
 
 - **A dead hub stops its lane.** In 0.2.1 a stand-in carried on, since a hub had no state. A second lane for each channel could do that safely, if every listener listened on both and a notice marked each switch.
-- **A gateway's client can be heard out of order,** if it publishes from two shards and the first is in trouble for over a second. Its subscribers are closed only when the earlier message arrives. A notice of loss whenever
-  the gateway stops waiting would close other clients' subscribers at a slow failover, which `test_one_publishers_wait_for_a_hub_drops_no_message_of_another` forbids. The exact cure is for a stored reply to name
-  its messages' ids, so that the client's next message can name them as its predecessors. That would also replace turns and `GATEWAY DELIVERED`.

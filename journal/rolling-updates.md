@@ -68,4 +68,4 @@ The simulator, the drills and the audit now send SIGINT to a node that is still 
 ## With no replicas
 
 A model tester twice made a shard's only copy exit while it waited for a spare. The map has no spare for a moment while one takes over from another stopping node, and again while an emptied one replaces its old id.
-So a node that has seen a spare since its SIGTERM goes on waiting.
+The first mend remembered any spare that the node had seen since its SIGTERM, which missed a signal inside that moment. Now a spare's tombstone counts as a spare, and nothing is remembered.

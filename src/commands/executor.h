@@ -163,7 +163,7 @@ class Executor {
 
   bool has_messages() const { return !messages_.empty(); }
   // As Host::route has it. Call it if there are messages after execute(), and replicate the result.
-  std::string_view route_messages(std::string_view entries);
+  std::string_view route_messages(std::string_view entries, std::size_t reply_start, resp::Buffer& out);
   // What commands and expiry have published since the last call. Pass each to send() when it may leave.
   std::vector<Message> take_messages();
   void send(const Message& message);
@@ -175,7 +175,7 @@ class Executor {
   // Messages for this channel or pattern may have been lost on their way here.
   void miss(std::string_view name, bool pattern);
   // The same for all of them. A gateway does not cover that with another node's.
-  void miss_all();
+  void miss_all(Lanes lanes = kAllLanes);
 
   // For INFO and metrics.
   struct Counts {

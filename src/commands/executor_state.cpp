@@ -5,6 +5,7 @@
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
 #include "commands/scripts/library_slot.h"
+#include "commands/tagged.h"
 
 namespace quorate::commands {
 namespace {
@@ -120,8 +121,15 @@ void Executor::keep_waiters_of(const SlotSet& slots) {
   parts_->channels.end_shard_channels_outside(slots);
 }
 
-std::string_view Executor::route_messages(std::string_view entries) {
-  return parts_->host.route(messages_, entries);
+std::string_view Executor::route_messages(std::string_view entries, std::size_t reply_start,
+                                          resp::Buffer& out) {
+  entries = parts_->host.route(messages_, entries);
+  messaging::Trail trail;
+  for (const Message& message : messages_) {
+    if (message.after) parts_->db.store().ledger().name_in(trail, message.kept);
+  }
+  if (!trail.marks.empty()) add_trail(trail, reply_start, out);
+  return entries;
 }
 
 std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }
@@ -157,10 +165,12 @@ void Executor::miss(std::string_view name, bool pattern) {
   parts_->channels.disconnect_audience(pattern ? kChannelPattern : kPlainChannel, name, false);
 }
 
-void Executor::miss_all() {
+void Executor::miss_all(Lanes lanes) {
   for (const ChannelKind kind : {kPlainChannel, kChannelPattern}) {
-    for (const auto& [name, subscribers] : parts_->channels.all(kind))
-      parts_->channels.disconnect(subscribers, true);
+    for (const auto& [name, subscribers] : parts_->channels.all(kind)) {
+      if ((messaging::lanes_of(name, kind == kChannelPattern) & lanes) != 0)
+        parts_->channels.disconnect(subscribers, true);
+    }
   }
 }
 

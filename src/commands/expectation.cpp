@@ -17,6 +17,8 @@ void expect(Call& call) {
   expectation.large = take("large");
   if (at + 1 < call.size() && call[at + 1].size() == sizeof(Turn) && take("turn"))
     expectation.turn = load<Turn>(call[at++].data());
+  if (at + 1 < call.size() && take("trail") && !(expectation.trail = decoded<messaging::Trail>(call[at++])))
+    return call.fail(kSyntaxError);
   const std::size_t left = call.size() - at;
   if (left >= 2 && call.is(at, "scripts")) {
     for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));

@@ -3,7 +3,9 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/slots.h"
 #include "base/time.h"
@@ -62,6 +64,8 @@ struct Message {
   std::string text;
   Instant made_at{};
   Turn turn;
+  // The messages that it must follow, if its gateway has sent a trail. Its reply then names it.
+  std::optional<std::vector<messaging::PostId>> after;
   // Host::route gives a classic message one of these. Either its shard keeps it, or its reply waits for its
   // hub.
   messaging::Ledger::Arrival kept = 0;

@@ -30,6 +30,7 @@ struct Expectation {
   std::vector<std::string> scripts;  // It has them.
   std::vector<std::string> fences;   // Tags of writes that must not run after the request.
   Turn turn;                         // Of the messages that it publishes.
+  std::optional<messaging::Trail> trail;  // Those follow it, and the answer extends it.
   // It is an EXEC that aborts unless the link has watches, which a refusal therefore need not end.
   bool watched = false;
   bool tells_of_messages = false;  // Its answer shows whether it may have published.

@@ -82,6 +82,13 @@ void cancel_fenced(Executor::Parts& parts, const Session& session, const Prepare
   }
 }
 
+void order_messages(const Expectation& expected, std::span<Message> messages) {
+  for (Message& message : messages) {
+    message.turn = expected.turn;
+    if (expected.trail) message.after = expected.trail->in(lane_of(message.channel));
+  }
+}
+
 // Reached only if the tag has the wrong size, or lies inside another.
 void reject(Call& call) { call.fail(resp::Refusal(Reason::kError, {kBadTag}).text); }
 
@@ -95,8 +102,8 @@ constexpr Command kTaggedCommands[] = {
     {"gateway|cancel", 2, kTaggedFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -4, kTaggedFlags, Group::kConnection, kNoKeys, expect,
-     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [TURN turn] [SLOTS ranges [recovery] | SCRIPTS sha1 "
-     "[sha1 ...]]",
+     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [TURN turn] [TRAIL trail] [SLOTS ranges [recovery] | "
+     "SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
 };
@@ -126,6 +133,11 @@ Need tagged_need(Executor& executor, const Session& session, const Prepared& req
     return untagged;
   if (!untagged.slot && !untagged.confirmed() && tag.slot < kSlotCount) untagged.slot = tag.slot;
   return {Access::kWrite, untagged.slot};
+}
+
+void add_trail(const messaging::Trail& trail, std::size_t start, resp::Buffer& out) {
+  out.replace(start, sessions::kFinalReply.size(), sessions::kFinalReplyWithTrail);
+  resp::Writer(out).bulk(encoded(trail));
 }
 
 Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out) {
@@ -171,9 +183,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   } else {
     executor.answer(session, request, out);
   }
-  if (session.expectation) {
-    for (Message& message : parts.messages) message.turn = session.expectation->turn;
-  }
+  if (session.expectation) order_messages(*session.expectation, parts.messages);
   if (stores && !parts.must_retry()) cancel_fenced(parts, session, request);
   if (parts.current.blocked) {
     out.truncate(start);
@@ -191,6 +201,8 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (!stores) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());
   parts.db.store_reply(tag, slot_for_reply(parts, tag), reply, session.user_name());
+  if (verdict == Verdict::kRepeat && session.expectation && session.expectation->trail)
+    add_trail(parts.db.store().ledger().trail_of_all(), start, out);
   return {parts.db.end(), true};
 }
 

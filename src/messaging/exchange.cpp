@@ -76,8 +76,7 @@ void Exchange::take_as_hub(LinkId link, const Frame& frame, Instant now) {
   const HubAddress& mapped = wires_.mapped_hub(frame.lane);
   std::visit(Overloaded{[&](const frame::Offer& offer) {
                           if (hub) hub->take(link, offer, now);
-                          if (!hub && offer.first)
-                            wires_.send(link, frame.lane, frame::Declined{false, mapped});
+                          if (!hub && offer.first) wires_.send(link, frame.lane, frame::Declined{mapped});
                         },
                         [&](const frame::Listen& listen) {
                           hub ? hub->take(link, listen)
@@ -95,7 +94,7 @@ void Exchange::take_from_hub(const Frame& frame, Instant now) {
   Listener& listener = listeners_[frame.lane];
   std::visit(Overloaded{[&](const frame::Taken& taken) { publisher.take(taken, now); },
                         [&](const frame::Declined& declined) {
-                          publisher.take(declined, now);
+                          publisher.restart(true, now);
                           restart(wires_.follow_hint(frame.lane, declined.hub), false, now);
                         },
                         [&](const frame::Dismissed& dismissed) {
@@ -142,11 +141,10 @@ bool Exchange::is_full(Lane lane, Instant now) const {
   return publishers_[lane].bytes() > (stalled ? limits_.stalled_bytes : limits_.waiting_bytes);
 }
 
-Ledger::Arrival Exchange::keep(Slot slot, std::string_view channel, std::string_view text, Turn turn,
-                               Instant now) {
-  const Lane lane = lane_of(channel);
-  return is_full(lane, now) ? outbox_.give_up(slot, channel, publishers_[lane].notices_offered())
-                            : outbox_.keep(slot, channel, text, turn);
+Ledger::Arrival Exchange::keep(Slot slot, Post post, Instant now) {
+  const Lane lane = lane_of(post.channel);
+  return is_full(lane, now) ? outbox_.give_up(slot, post.channel, publishers_[lane].notices_offered())
+                            : outbox_.keep(slot, std::move(post));
 }
 
 void Exchange::release_kept(Ledger::Arrival through, Instant made_at, Instant now) {

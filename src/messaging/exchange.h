@@ -49,7 +49,7 @@ class Exchange {
   // settled, since an heir could send this message before those.
   // A write never fails for its hub's sake, so if the lane is full its message is given up for a notice of
   // loss.
-  Ledger::Arrival keep(Slot slot, std::string_view channel, std::string_view text, Turn turn, Instant now);
+  Ledger::Arrival keep(Slot slot, Post post, Instant now);
   void release_kept(Ledger::Arrival through, Instant made_at, Instant now);
   void doubt_kept();
   // Closes all of these lanes' subscribers, on every node.

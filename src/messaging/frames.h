@@ -25,13 +25,10 @@ namespace frame {
 
 struct Offer {
   Serial serial = 0;
-  bool first =
-      false;  // It is the oldest that the publisher has. After a refusal, a hub waits for such a one.
-  bool insists =
-      false;  // The publisher has waited long enough for the messages that others should send first.
+  bool first = false;  // It is the oldest that the publisher has. A hub begins with such a one.
   std::uint64_t age_micros = 0;
   std::string_view post;
-  QUORATE_FIELDS(serial, first, insists, age_micros, post)
+  QUORATE_FIELDS(serial, first, age_micros, post)
 };
 
 // ---- To a publisher ----
@@ -41,10 +38,10 @@ struct Taken {
   Serial serial = 0;
   QUORATE_FIELDS(serial)
 };
+// This node is no hub.
 struct Declined {
-  bool early = false;  // An earlier message of an offer's origin has not come. Otherwise this node is no hub.
-  HubAddress hub;      // As this node's map has it.
-  QUORATE_FIELDS(early, hub)
+  HubAddress hub;  // As this node's map has it.
+  QUORATE_FIELDS(hub)
 };
 
 // ---- From a listener ----

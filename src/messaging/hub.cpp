@@ -8,6 +8,8 @@ namespace {
 // A listener whose channels are quiet gets a heartbeat each time that the log grows by this part of its
 // limit. A log is also trimmed in such steps.
 constexpr std::size_t kStepsInALog = 8;
+// Longer than the failover of a shard that keeps a message which another must follow.
+constexpr Duration kLongestWaitForEarlier = 3s;
 
 }  // namespace
 
@@ -23,10 +25,12 @@ Hub::Hub(Parts parts, Lane lane, Epoch epoch, Instant now)
 }
 
 void Hub::take(LinkId from, const frame::Offer& offer, Instant now) {
-  publishers_.try_emplace(from, false);
-  Offered& offered = offered_.emplace_back(Offered{from, offer, std::string(offer.post)});
-  offered.offer.post = {};
-  offered.made_at = now - Duration(offer.age_micros);
+  if (offer.first) {
+    publishers_.insert(from);
+    offered_.erase(from);
+  }
+  if (publishers_.contains(from))
+    offered_[from].push_back({offer.serial, std::string(offer.post), now - Duration(offer.age_micros), now});
 }
 
 void Hub::take(LinkId from, const frame::Listen& listen) {
@@ -61,58 +65,75 @@ void Hub::forget_listener(LinkId link) {
 void Hub::link_closed(LinkId link) {
   forget_listener(link);
   publishers_.erase(link);
-  std::erase_if(offered_, [&](const Offered& offered) { return offered.from == link; });
+  offered_.erase(link);
 }
 
 void Hub::resign() {
   const HubAddress& next = parts_.wires.mapped_hub(lane_);
-  for (const auto& [link, open] : publishers_) parts_.wires.send(link, lane_, frame::Declined{false, next});
+  for (const LinkId link : publishers_) parts_.wires.send(link, lane_, frame::Declined{next});
   for (const auto& [link, session] : sessions_) parts_.wires.send(link, lane_, frame::Dismissed{next});
 }
 
 Instant Hub::tick(Instant now) {
   commit(now);
-  bool moving = append_offered();
+  bool moving = append_offered(now);
   moving &= answer_asks(now);
   moving &= trim(now);
   if (!batches_.empty()) moving &= parts_.rounds.pursue(batches_.front().round, slot_of_hub(lane_));
   return !moving ? now + kTryGateEvery : made_at_.empty() ? kNever : trim_at_;
 }
 
-// These three return false if they wait for the gate.
-bool Hub::append_offered() {
+// These three return false if they wait for the gate, or for an earlier message.
+bool Hub::append_offered(Instant now) {
   if (offered_.empty()) return true;
   if (!parts_.host.is_open(slot_of_hub(lane_), true)) return false;
-  Batch& batch = batches_.emplace_back(Batch{parts_.rounds.want()});
-  for (const Offered& offered : offered_) {
-    bool& open = publishers_.at(offered.from);
-    open = (open || offered.offer.first) && admit(offered);
-    if (open) batch.taken[offered.from] = offered.offer.serial;
+  std::map<LinkId, Serial> taken;
+  // Appends what each publisher has offered, up to a message that has to wait.
+  const auto take_turns = [&] {
+    bool any = false;
+    for (auto& [link, queue] : offered_) {
+      for (; !queue.empty() && admit(queue.front(), false); queue.pop_front()) {
+        taken[link] = queue.front().serial;
+        any = true;
+      }
+    }
+    std::erase_if(offered_, [](const auto& each) { return each.second.empty(); });
+    return any;
+  };
+  while (!offered_.empty()) {
+    if (take_turns()) continue;
+    const auto oldest =
+        std::ranges::min_element(offered_, {}, [](const auto& each) { return each.second.front().came_at; });
+    auto& [link, queue] = *oldest;
+    if (now < queue.front().came_at + kLongestWaitForEarlier) break;
+    admit(queue.front(), true);
+    taken[link] = queue.front().serial;
+    if (queue.pop_front(); queue.empty()) offered_.erase(oldest);
   }
-  offered_.clear();
-  batch.end = log_.end().number;
   if (QUORATE_BROKEN("P1_confirm")) {
-    for (const auto& [link, serial] : batch.taken) parts_.wires.send(link, lane_, frame::Taken{serial});
+    for (const auto& [link, serial] : taken) parts_.wires.send(link, lane_, frame::Taken{serial});
   }
-  return true;
+  if (!taken.empty()) batches_.push_back({parts_.rounds.want(), log_.end().number, std::move(taken)});
+  return offered_.empty();
 }
 
-// After a move, two shards may each keep some of one origin's messages, and the later must wait (P4).
-bool Hub::admit(const Offered& offered) {
+// A message waits for those that it must follow, which another shard may keep (P4, P6). Once it is overdue, a
+// notice of loss stands for them.
+bool Hub::admit(const Offered& offered, bool overdue) {
   const std::optional<Post> post = decoded<Post>(offered.post);
   const auto has_had = [&](PostId id) { return id.number <= log_.latest_of(id.origin); };
   if (post && has_had(post->id) && !QUORATE_BROKEN("P4_repeat")) {
     QUORATE_PROBE("offer_repeated");
     return true;
   }
-  const bool early = post && !has_had(post->predecessor()) && !QUORATE_BROKEN("P4_early");
-  if (early && !offered.offer.insists) {
+  const bool early = post && ((!has_had(post->predecessor()) && !QUORATE_BROKEN("P4_early")) ||
+                              (!std::ranges::all_of(post->after, has_had) && !QUORATE_BROKEN("P6_after")));
+  if (early && !overdue) {
     QUORATE_PROBE("offer_early");
-    parts_.wires.send(offered.from, lane_, frame::Declined{.early = true});
     return false;
   }
   if (early || !post) {
-    QUORATE_PROBE("offer_insists");
+    QUORATE_PROBE("offer_overdue");
     append(encoded(Post{.kind = Post::Kind::kLoss}), offered.made_at);
   }
   if (post) append(offered.post, offered.made_at);

@@ -48,10 +48,10 @@ class Hub {
 
  private:
   struct Offered {
-    LinkId from;
-    frame::Offer offer;  // Without its post.
+    Serial serial;
     std::string post;
     Instant made_at;
+    Instant came_at;
   };
   // The log up to `end` waits for a round.
   struct Batch {
@@ -72,8 +72,8 @@ class Hub {
     bool started = false;
   };
 
-  bool append_offered();
-  bool admit(const Offered& offered);
+  bool append_offered(Instant now);
+  bool admit(const Offered& offered, bool overdue);
   void append(std::string_view post, Instant made_at);
   void commit(Instant now);
   bool answer_asks(Instant now);
@@ -86,8 +86,8 @@ class Hub {
   const Epoch epoch_;
   const LaneLog& log_ = parts_.log;
 
-  std::map<LinkId, bool> publishers_;  // False from a refusal until their next first offer.
-  std::vector<Offered> offered_;
+  std::set<LinkId> publishers_;                    // Those that have made a first offer.
+  std::map<LinkId, std::deque<Offered>> offered_;  // None is empty.
   std::deque<Batch> batches_;
   std::optional<Place> committed_;  // None until this hub's first round.
   std::deque<Instant> made_at_;     // No earlier than each entry of the log was published.

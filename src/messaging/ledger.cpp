@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "base/testing.h"
 
 namespace quorate::messaging {
 namespace {
@@ -82,6 +83,25 @@ void Ledger::clear() {
 const Ledger::Kept* Ledger::find(PostId id) const {
   const auto arrival = arrivals_.find(id);
   return arrival == arrivals_.end() ? nullptr : &kept_.at(arrival->second);
+}
+
+void Ledger::name_in(Trail& reply, Arrival arrival) const {
+  const auto kept = kept_.find(arrival);
+  if (kept == kept_.end()) return;
+  const Post post = read_post(kept->second.post);
+  const Lane lane = lane_of(post.channel);
+  reply.add(lane, post.id);
+  if (!post.is_loss()) reply.superseded |= 1 << lane;
+}
+
+Trail Ledger::trail_of_all() const {
+  Trail trail;
+  for (auto next = arrivals_.begin(); next != arrivals_.end() && !QUORATE_BROKEN("P6_repeat");) {
+    next = arrivals_.upper_bound({next->first.origin, UINT64_MAX});
+    const auto& [id, arrival] = *std::prev(next);
+    trail.add(lane_of(read_post(kept_.at(arrival).post).channel), id);
+  }
+  return trail;
 }
 
 void Ledger::describe(const SlotSet& slots, const Record& record) const {

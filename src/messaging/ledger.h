@@ -11,7 +11,7 @@
 #include <string>
 #include <variant>
 
-#include "messaging/post.h"
+#include "messaging/trail.h"
 
 namespace quorate::messaging {
 
@@ -105,6 +105,10 @@ class Ledger {
   const absl::btree_map<Arrival, Kept>& kept() const { return kept_; }
   const Kept* find(PostId id) const;
   Arrival last_arrival() const { return last_arrival_; }
+  // Adds a message that has just been kept to the trail of its request's reply.
+  void name_in(Trail& reply, Arrival arrival) const;
+  // For a reply that is given again. Its request's messages are among these, or else a hub has them.
+  Trail trail_of_all() const;
 
  private:
   void forget(PostId id);

@@ -19,9 +19,10 @@ void Outbox::lead(Tenure tenure, const SlotSet& slots) {
   doubt();
 }
 
-Ledger::Arrival Outbox::keep(Slot slot, std::string_view channel, std::string_view text, Turn turn) {
-  notices_[lane_of(channel)].reset();
-  return write(slot, {{}, Post::Kind::kKept, channel, text, turn});
+Ledger::Arrival Outbox::keep(Slot slot, Post post) {
+  notices_[lane_of(post.channel)].reset();
+  post.kind = Post::Kind::kKept;
+  return write(slot, std::move(post));
 }
 
 Ledger::Arrival Outbox::give_up(Slot slot, std::string_view channel, std::uint64_t notices_offered) {

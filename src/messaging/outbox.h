@@ -20,7 +20,7 @@ class Outbox {
   // With no tenure and no slots, this node does not lead.
   void lead(Tenure tenure, const SlotSet& slots);
   // It is part of the write that is running. release() or doubt() must follow.
-  Ledger::Arrival keep(Slot slot, std::string_view channel, std::string_view text, Turn turn);
+  Ledger::Arrival keep(Slot slot, Post post);
   // The same for a message that there is no room for. A notice of loss is kept instead, and serves for all
   // such messages until it may have reached a hub: when `notices_offered` has changed, or its slot is moving.
   Ledger::Arrival give_up(Slot slot, std::string_view channel, std::uint64_t notices_offered);

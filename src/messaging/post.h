@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/slots.h"
@@ -68,6 +69,7 @@ struct Post {
   // The first kept message of an origin names the last that its node published in an earlier tenure, unless a
   // hub is known to have that. A connection may have outlasted the tenure.
   PostId follows;
+  std::vector<PostId> after;  // From the Trail of a gateway's client. A hub must have these first too.
 
   bool is_loss() const { return kind == Kind::kLoss || kind == Kind::kKeptLoss; }
   // The message that a hub must have first. Its number is 0 if there is none.
@@ -76,7 +78,7 @@ struct Post {
            : id.number > 1                                ? PostId{id.origin, id.number - 1}
                                                           : follows;
   }
-  QUORATE_FIELDS(id, kind, channel, text, turn, follows)
+  QUORATE_FIELDS(id, kind, channel, text, turn, follows, after)
 };
 
 // For bytes that have been decoded once before. The result points into them.

@@ -6,8 +6,6 @@ namespace quorate::messaging {
 namespace {
 
 constexpr std::size_t kMostBytesOffered = 8 << 20;  // And not yet taken.
-// Longer than the failover of the shard that has the earlier messages.
-constexpr Duration kInsistAfter = 3s;
 
 }  // namespace
 
@@ -36,22 +34,14 @@ void Publisher::take(const frame::Taken& taken, Instant now) {
     if (item.is_kept()) on_taken_(read_post(item.post).id);
     if (item.kind == Post::Kind::kPlain) host_.settle(item.ticket, true);
     backoff_ = {};
-    early_since_ = kNever;
     taken_at_ = now;
   }
-  insists_ &= !queue_.empty();
-}
-
-void Publisher::take(const frame::Declined& declined, Instant now) {
-  restart(true, now);
-  if (declined.early) early_since_ = std::min(early_since_, now);
-  insists_ = declined.early && now - early_since_ >= kInsistAfter;
 }
 
 void Publisher::restart(bool failed, Instant now) {
   if (QUORATE_BROKEN("P1_resend") && sent_ > 0) take(frame::Taken{queue_[sent_ - 1].serial}, now);
   sent_ = sent_bytes_ = 0;
-  opened_ = insists_ = false;
+  opened_ = false;
   failed ? backoff_.fail(now) : void(backoff_ = {});
 }
 
@@ -65,8 +55,7 @@ Instant Publisher::tick(Instant now) {
     if (item.kind == Post::Kind::kKeptLoss && sent_ > 0) break;
     notices_offered_ += item.kind == Post::Kind::kKeptLoss ? 1 : 0;
     const bool first = !std::exchange(opened_, true);
-    wires_.send_to_hub(lane_,
-                       frame::Offer{item.serial, first, insists_, age_of(item.made_at, now), item.post});
+    wires_.send_to_hub(lane_, frame::Offer{item.serial, first, age_of(item.made_at, now), item.post});
     sent_bytes_ += item.bytes();
   }
   return give_up_at_;

@@ -23,7 +23,6 @@ class Publisher {
   void add_kept(Serial serial, std::string post, Instant made_at, Instant now);
 
   void take(const frame::Taken& taken, Instant now);
-  void take(const frame::Declined& declined, Instant now);
   // The lane has another hub, or its link has failed.
   void restart(bool failed, Instant now);
   // Returns when it is next due.
@@ -74,8 +73,6 @@ class Publisher {
   Instant taken_at_ = Instant::min();
   std::uint64_t notices_offered_ = 0;
   Backoff backoff_;
-  Instant early_since_ = kNever;  // The hub has waited for another shard's messages, and taken none.
-  bool insists_ = false;
   Instant give_up_at_ = kNever;  // No later than the patience of any client ends.
 };
 

@@ -24,6 +24,8 @@ inline constexpr Sequence kOwnerSequence = UINT64_MAX;
 inline constexpr std::string_view kFinalReply = "*1\r\n";
 // The same, if the gateway asked to be told of messages, and the request may have published.
 inline constexpr std::string_view kFinalReplyAfterMessages = "~1\r\n";
+// The same, and a messaging::Trail that names the messages follows the reply.
+inline constexpr std::string_view kFinalReplyWithTrail = "~2\r\n";
 
 struct Tag {
   static constexpr std::size_t kSize = 42;

@@ -215,3 +215,18 @@ def test_a_recovery_that_gives_up_a_kept_message_closes_its_subscribers(network,
         cluster.run("recover", cluster.address, "--shard", 1, "--yes", *cluster.gone())
         with pytest.raises(ConnectionError):
             subscriber.read()
+
+
+def test_a_shard_that_goes_down_with_a_kept_message_closes_its_subscribers(network, make_cluster):
+    cluster = make_cluster(replicas=0)
+    hub, origin, channel = cluster.primary(0), cluster.primary(1), cluster.channel(hub=0, home=2)
+    with hub.connect() as direct, cluster.add_gateway().connect() as indirect, origin.connect() as client:
+        assert direct.call("SUBSCRIBE", channel) and indirect.call("SUBSCRIBE", channel)
+        publish_with(client, cluster.key(1), channel, 0)
+        assert texts(direct, 1) == texts(indirect, 1) == ["0"]
+        drop_packets(*(f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(origin)))
+        publish_with(client, cluster.key(1), channel, "kept")
+        origin.kill()
+        for subscriber in direct, indirect:
+            with pytest.raises(ConnectionError):
+                subscriber.read()

@@ -76,10 +76,24 @@ def test_a_stalled_hub_changes_no_publishers_order(make_cluster):
         publish_with(client, keys[0], CHANNEL, 1)
         publish_with(client, keys[1], CHANNEL, 2)
         hub.resume()
-        if (first := texts(subscriber, 1)) == ["1"]:
-            assert texts(subscriber, 1) == ["2"]
+        assert texts(subscriber, 2) == ["1", "2"]
+
+
+@pytest.mark.parametrize("path", ["heals", "stays cut"])
+def test_a_message_does_not_pass_its_publishers_last_from_another_shard(network, make_cluster, path):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    keys, hub, first = [cluster.key(1), cluster.key(2)], cluster.primary(0), cluster.primary(1)
+    with cluster.add_gateway().connect() as client, hub.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", CHANNEL) and client.call("MGET", *keys) == [None, None]
+        publish_with(client, keys[0], CHANNEL, 0)
+        assert texts(subscriber, 1) == ["0"]
+        drop_packets(*(f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(first)))
+        publish_with(client, keys[0], CHANNEL, 1)
+        publish_with(client, keys[1], CHANNEL, 2)
+        if path == "heals":
+            heal()
+            assert texts(subscriber, 2) == ["1", "2"]
         else:
-            assert first == ["2"]
             with pytest.raises(ConnectionError):
                 subscriber.read()
 

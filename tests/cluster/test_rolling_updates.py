@@ -130,3 +130,18 @@ def test_an_only_copy_goes_on_waiting_while_its_spare_is_replaced(make_cluster):
     spare.wipe()
     spare.start()
     assert only.wait_down() == 0 and cluster.call("GET", key) == "kept"
+
+
+def test_an_only_copy_waits_though_its_spare_has_just_been_forgotten(make_cluster):
+    cluster = make_cluster(replicas=0, spares=1)
+    key, only = cluster.key(0), cluster.primary(0)
+    (spare,) = set(cluster.nodes) - {cluster.primary(shard) for shard in range(3)}
+    assert cluster.call("SET", key, "kept") == "OK"
+    spare.kill()
+    wait_until(lambda: "fail" in only.call("CLUSTER", "NODES").replace("fail?", ""), "the news")
+    wait_until(lambda: only.admin("FORGET", node=spare.id), "the spare to be forgotten")
+    only.signal(signal.SIGTERM)
+    wait_until(lambda: "cannot do without it" in only.log(), "the node to say that it is needed", 10)
+    spare.wipe()
+    spare.start()
+    assert only.wait_down() == 0 and cluster.call("GET", key) == "kept"

@@ -62,14 +62,15 @@ bool Departure::waiting_can_help(ShardId shard) const {
            condition_of(map_, record).state != Condition::State::kDown;
   }
   // With no replicas, no other shard can lend a copy, so it takes a spare.
-  return map_.copies() > 1 || has_seen_spare_;
+  return map_.copies() > 1 || has_spare();
 }
 
-// It may be away for now, or be taking over from another node that is leaving.
+// It may be away for now, or be taking over from another node that is leaving. One that has been
+// forgotten counts too, since news of the node that replaces it may come later.
 bool Departure::has_spare() const {
   return std::ranges::any_of(map_.active_records(),
                              [](const Record& any) { return any.in_sync.size() > 1; }) ||
-         std::ranges::any_of(map_.nodes(), [&](const NodeEntry& node) { return !map_.recorded(node.id); });
+         std::ranges::any_of(map_.entries(), [&](const NodeEntry& node) { return !map_.recorded(node.id); });
 }
 
 void Departure::say(const Need& need) {
@@ -85,7 +86,6 @@ void Departure::say(const Need& need) {
 }
 
 std::optional<bool> Departure::progress() {
-  has_seen_spare_ = has_seen_spare_ || (map_.copies() == 1 && has_spare());
   if (!map_.self().leaving) return std::nullopt;  // Its entry follows in this pass.
   if (std::ranges::none_of(map_.nodes(), runs_on)) {
     all_leaving_since_ = std::min(all_leaving_since_, timers_.now());

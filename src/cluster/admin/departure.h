@@ -49,7 +49,7 @@ class Departure {
   EventLog& log_;
   AcceptorStore& store_;
   bool draining_ = false;
-  bool has_seen_spare_ = false;  // Since SIGTERM. The map has none for a moment while a spare is replaced.
+
   Instant began_ = kNever;
   Instant drained_from_ = kNever;  // When the stop turned into a drain.
   Instant all_leaving_since_ = kNever;

@@ -55,6 +55,7 @@ bool FetchedMap::serves_any_slot() const {
 }
 
 bool ShardMap::merge(const Shard& shard) {
+  latest_recovery_ = std::max(latest_recovery_, shard.recovery);
   const auto known = std::ranges::find(shards_, shard.id, &Shard::id);
   if (known == shards_.end()) {
     if (shards_.size() == kNoShard) return false;

@@ -72,6 +72,8 @@ class ShardMap {
   std::uint64_t version() const { return version_; }
   // Rises when the whole cluster has been recovered, after which older epochs mean nothing.
   std::uint64_t era() const { return era_; }
+  // Changes when the cluster or any shard has been recovered.
+  std::uint64_t recoveries() const { return era_ + latest_recovery_; }
   std::uint64_t version_of(ShardIndex index) const { return versions_[index]; }
   std::size_t size() const { return shards_.size(); }
   const Shard& operator[](ShardIndex index) const { return shards_[index]; }
@@ -112,6 +114,7 @@ class ShardMap {
   ShardIndex home_ = kNoShard;
   std::uint64_t version_ = 1;
   std::uint64_t era_ = 0;
+  std::int64_t latest_recovery_ = 0;
   bool known_ = false;
 };
 

@@ -59,6 +59,16 @@ void blame_first(const DataLink& link) {
   }
 }
 
+// Leaves the reply that comes before it.
+std::string_view take_trail(std::string_view& reply) {
+  std::string_view rest = reply;
+  resp::skip_reply(rest);
+  reply.remove_suffix(rest.size());
+  resp::Token trail;
+  resp::read_token(rest, trail);
+  return trail.text;
+}
+
 }  // namespace
 
 // Replies are matched by their order alone, so one of the wrong shape puts all that follow in question.
@@ -69,8 +79,9 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
   const bool tagged = request.is_tagged();
   const bool failed = reply.starts_with('-');
   const bool after_messages = tagged && reply.starts_with(sessions::kFinalReplyAfterMessages);
-  const bool fits =
-      tagged ? after_messages || reply.starts_with(sessions::kFinalReply) : !reply.starts_with('>');
+  const bool with_trail = tagged && reply.starts_with(sessions::kFinalReplyWithTrail);
+  const bool fits = tagged ? after_messages || with_trail || reply.starts_with(sessions::kFinalReply)
+                           : !reply.starts_with('>');
   if (!fits && !failed) return link.fail_garbled();
   link.queue_error.clear();
   link.preamble_replies = 0;
@@ -96,7 +107,11 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
     release_link(request, link, final, failed, now);
   }
   if (!final) return take_refusal(request, link, as_worded(reason, error_text(reply)), now);
-  take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0), after_messages, now);
+  reply.remove_prefix(tagged ? sessions::kFinalReply.size() : 0);
+  if (with_trail) request.origin->order.extend_trail(take_trail(reply));
+  const Command::Route route = request.command().route;
+  const bool published = route == Command::kByKeys ? after_messages : route != Command::kNoRoute;
+  take_final(request, reply, published && !with_trail, now);
 }
 
 void Answers::take_preamble_reply(Request& request, DataLink& link, std::string_view reply) {
@@ -127,7 +142,7 @@ void Answers::release_link(const Request& request, DataLink& link, bool final, b
   parts_.pool.give_back(link, false, now);
 }
 
-void Answers::take_final(Request& request, std::string_view reply, bool after_messages, Instant now) {
+void Answers::take_final(Request& request, std::string_view reply, bool unnamed_messages, Instant now) {
   const Command& command = request.command();
   Sender& sender = parts_.sender;
   parts_.health.note_success(request.last_send.shard, request.writes());
@@ -138,7 +153,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool after_me
     request.take_back();
     return sender.advance(&request, now);
   }
-  note_effects(request, reply, after_messages, now);
+  note_effects(request, reply, unnamed_messages, now);
   if (command.timeout.offset != 0 && is_null(reply) && now < command.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");
     start_afresh(request);
@@ -160,7 +175,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool after_me
 
 // What a send has done at the shard, whether or not its reply goes to the client.
 [[gnu::always_inline]] inline void Answers::note_effects(const Request& request, std::string_view reply,
-                                                         bool after_messages, Instant now) {
+                                                         bool unnamed_messages, Instant now) {
   const Command& command = request.command();
   const ShardIndex shard = request.last_send.shard;
   ClientOrder& order = request.origin->order;
@@ -168,7 +183,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool after_me
   if (named > 0 && request.surely_writes() && !request.is_cancelling() &&
       named == order.cancels.due_before(command.slot, shard, map_).size())
     order.cancels.erase(command.slot, map_[shard]);
-  if (command.route == Command::kByKeys ? after_messages : command.route != Command::kNoRoute) {
+  if (unnamed_messages) {
     ClientOrder::Published& published = order.published[shard];
     published.at = now;
     published.routes |= command.route;

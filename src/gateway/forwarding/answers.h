@@ -29,8 +29,8 @@ class Answers final : public LinkPool::User {
 
   void take_preamble_reply(Request& request, DataLink& link, std::string_view reply);
   void release_link(const Request& request, DataLink& link, bool final, bool failed, Instant now);
-  void take_final(Request& request, std::string_view reply, bool after_messages, Instant now);
-  void note_effects(const Request& request, std::string_view reply, bool after_messages, Instant now);
+  void take_final(Request& request, std::string_view reply, bool unnamed_messages, Instant now);
+  void note_effects(const Request& request, std::string_view reply, bool unnamed_messages, Instant now);
   void note_write(const Request& request, std::string_view reply) const;
   void poll_again(Request& request, std::int64_t number, Instant now);
   void take_offer(Request& request, DataLink& link, Instant now);

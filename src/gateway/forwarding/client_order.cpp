@@ -64,4 +64,15 @@ void ClientOrder::take_turn(std::uint64_t ticket, std::uint64_t link, std::uint6
   turn_.number = 2 * ticket + (turn_.may_overtake() || link != publishes_on_ ? 1 : 0);
 }
 
+void ClientOrder::keep_trail(std::uint64_t recoveries) {
+  if (std::exchange(recoveries_, recoveries) != recoveries || trail_.empty())
+    trail_ = encoded(messaging::Trail());
+}
+
+void ClientOrder::extend_trail(std::string_view of_reply) {
+  messaging::Trail trail = decoded<messaging::Trail>(trail_).value_or(messaging::Trail());
+  trail.extend(decoded<messaging::Trail>(of_reply).value_or(messaging::Trail()));
+  trail_ = encoded(trail);
+}
+
 }  // namespace quorate::gateway

@@ -51,16 +51,24 @@ class ClientOrder {
   // Gives the messages of a request their turn, as it is sent on the link with this number.
   void take_turn(std::uint64_t ticket, std::uint64_t link, std::uint64_t publisher);
   const commands::Turn& turn() const { return turn_; }
+  // Call it before each send that may publish, from protocol level 3 on. A recovery may have lost messages
+  // that the trail names, and has closed their subscribers, so the trail then starts afresh.
+  void keep_trail(std::uint64_t recoveries);
+  // Encoded, or empty if none is kept.
+  std::string_view trail() const { return trail_; }
+  void extend_trail(std::string_view of_reply);
   // Another forwarder numbers its links by itself.
   void forget_link() { publishes_on_ = 0; }
 
   PendingCancels cancels;
   std::vector<std::unique_ptr<Former>> formers;  // They have the cancels of its earlier logins.
-  std::map<ShardIndex, Published> published;     // Where its messages may still be on their way from.
+  std::map<ShardIndex, Published> published;     // Where messages that no trail names may still wait.
 
  private:
   absl::flat_hash_map<Slot, Request*> chain_ends_;
   commands::Turn turn_;
+  std::string trail_;
+  std::uint64_t recoveries_ = 0;
   std::uint64_t publishes_on_ = 0;  // The number of its first message's link.
 };
 

@@ -19,6 +19,9 @@ std::vector<std::string_view> switches_of(const Request& request) {
   if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
   if (const commands::Turn& turn = request.origin->order.turn(); command.route != Command::kNoRoute)
     words.insert(words.end(), {"TURN", {reinterpret_cast<const char*>(&turn), sizeof turn}});
+  if (const std::string_view trail = request.origin->order.trail();
+      command.route != Command::kNoRoute && !trail.empty())
+    words.insert(words.end(), {"TRAIL", trail});
   return words;
 }
 

@@ -222,6 +222,7 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   if (command.route != Command::kNoRoute) {
     const std::uint64_t publisher = (std::hash<std::string>()(parts_.dialler.gateway_id) + 2 * origin.id) | 1;
     origin.order.take_turn(command.ticket, link.number(), publisher);
+    if (parts_.dialler.level >= kThirdProtocolLevel) origin.order.keep_trail(map_.recoveries());
   }
   if (command.blocks() && !link.shared) {
     link.borrower = &origin;

@@ -180,7 +180,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   executing_ = &client;
   commands::Outcome outcome = executor_.execute(client, request, out);
   if (executor_.has_messages()) [[unlikely]]
-    outcome.entries = executor_.route_messages(outcome.entries);
+    outcome.entries = executor_.route_messages(outcome.entries, mark, out);
   executing_ = nullptr;
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];

@@ -35,13 +35,12 @@ void Messenger::update(const cluster::Routing& routing) {
   if (routing.cluster && routing.level >= kThirdProtocolLevel) rise(now);
   if (routing.cluster && !risen_) second_level_.update(routing);
   follow_map(now);
-  // A recovery may give up a lane's log, or the messages that the shard kept for any lane.
-  bool recovered = false;
-  for (const cluster::Routing::Shard& shard : routing.shards) {
-    Tenure& known = recoveries_.try_emplace(shard.id, shard.recovery).first->second;
-    recovered |= std::exchange(known, shard.recovery) < shard.recovery;
-  }
-  if (recovered) parts_.executor.miss_all();
+  shard_losses_.update(routing, now);
+  close_for_losses(now);
+}
+
+void Messenger::close_for_losses(Instant now) {
+  if (now >= shard_losses_.due()) parts_.executor.miss_all(shard_losses_.take_lost_lanes(now));
 }
 
 void Messenger::rise(Instant now) {
@@ -83,7 +82,8 @@ Instant Messenger::tick(Instant now) {
   if (second_level_.has_heard_of_rise()) rise(now);
   if (const commands::Lanes lost = second_level_.take_lost_lanes()) exchange_.tell_of_loss(lost, now);
   follow_shard(now);
-  const Instant due = std::min(exchange_.tick(now), second_level_.tick(now));
+  close_for_losses(now);
+  const Instant due = std::min({exchange_.tick(now), second_level_.tick(now), shard_losses_.due()});
   return std::exchange(wants_turn_, false) ? now : due;
 }
 
@@ -146,7 +146,9 @@ std::string_view Messenger::route(std::span<Message> messages, std::string_view 
   const std::optional<Slot> slot = led_ ? slot_for_messages(entries) : std::nullopt;
   for (Message& message : messages | std::views::filter(is_classic)) {
     if (slot) {
-      message.kept = exchange_.keep(*slot, message.channel, message.text, message.turn, os::now());
+      messaging::Post post{.channel = message.channel, .text = message.text, .turn = message.turn};
+      if (message.after) post.after = *message.after;
+      message.kept = exchange_.keep(*slot, std::move(post), os::now());
     } else {
       // A script or transaction was let past a full lane in case it would write. Its reply tells of the
       // doubt.

@@ -7,6 +7,7 @@
 #include "messaging/exchange.h"
 #include "node/clients/dispatcher.h"
 #include "node/messages/second_level/second_level.h"
+#include "node/messages/shard_losses.h"
 
 namespace quorate::node {
 
@@ -67,6 +68,7 @@ class Messenger final : messaging::Host, LinkUser {
   void on_link_closed(LinkId link) override;
 
   bool uses_exchange() const;
+  void close_for_losses(Instant now);
   void rise(Instant now);
   void follow_map(Instant now);
   void follow_shard(Instant now);
@@ -79,7 +81,7 @@ class Messenger final : messaging::Host, LinkUser {
   Epoch led_;            // In which this node leads its shard, as the Exchange has been told.
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
-  std::map<ShardId, Tenure> recoveries_;  // The latest of each shard.
+  ShardLosses shard_losses_;
   bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
 };
 

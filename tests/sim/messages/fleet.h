@@ -43,7 +43,12 @@ class Node final : messaging::Host {
 
   // A publisher's commands wait for each other, as those of a connection do.
   void publish(std::size_t text, const std::string& channel);
-  void publish_with_write(std::size_t text, const std::string& channel, Slot slot, Task doubted);
+  // It is given the trail of the reply, or null if the write is in doubt.
+  using Answered = std::function<void(const messaging::Trail*)>;
+  void publish_with_write(std::size_t text, const std::string& channel, Slot slot,
+                          const messaging::Trail& trail, Answered answered);
+  // A gateway sends a write again.
+  void repeat_write(std::size_t text, Answered answered);
   void subscribe(Subscriber& subscriber);
   void unsubscribe(Subscriber& subscriber);
 

@@ -109,11 +109,26 @@ void Node::publish(std::size_t text, const std::string& channel) {
   });
 }
 
-void Node::publish_with_write(std::size_t text, const std::string& channel, Slot slot, Task doubted) {
-  const auto arrival = exchange.keep(slot, channel, std::to_string(text), {}, stage_.now());
-  hold(true, [this, text, arrival, doubted = std::move(doubted), made_at = stage_.now()](bool passed) {
-    passed ? fleet_.judge.confirm(text) : doubted();
-    passed ? exchange.release_kept(arrival, made_at, stage_.now()) : exchange.doubt_kept();
+void Node::publish_with_write(std::size_t text, const std::string& channel, Slot slot,
+                              const messaging::Trail& trail, Answered answered) {
+  const auto arrival = exchange.keep(
+      slot,
+      {.channel = channel, .text = std::to_string(text), .after = trail.in(messaging::lane_of(channel))},
+      stage_.now());
+  messaging::Trail named;
+  ledger.name_in(named, arrival);
+  hold(true,
+       [this, text, arrival, named, answered = std::move(answered), made_at = stage_.now()](bool passed) {
+         if (passed) fleet_.judge.confirm(text);
+         answered(passed ? &named : nullptr);
+         passed ? exchange.release_kept(arrival, made_at, stage_.now()) : exchange.doubt_kept();
+       });
+}
+
+void Node::repeat_write(std::size_t text, Answered answered) {
+  hold(true, [this, text, named = ledger.trail_of_all(), answered = std::move(answered)](bool passed) {
+    if (passed && fleet_.judge.message(text).write_committed) fleet_.judge.confirm(text);
+    answered(passed ? &named : nullptr);
   });
 }
 

@@ -21,11 +21,13 @@ class Trial {
     for (std::size_t count = 2 + random_.below(6); channels_.size() < count;)
       channels_.push_back(fmt::format("{}{}", stage.pick(std::array{"a", "b"}), random_.below(1000)));
     clients_.resize(2 + random_.below(5));
+    while (seed % 3 == 0 && roamers_.size() < 2) roamers_.push_back({++connections_});
   }
 
   void run() {
     const Duration pace = stage.any_scale(4ms, 300ms);
     repeat(kFaultsFor, 100us, pace, [this] { publish(); });
+    for (Roamer& roamer : roamers_) repeat(kFaultsFor, 100us, pace, [this, &roamer] { publish(roamer); });
     repeat(kFaultsFor, 1ms, 1s, [this] { subscribe(); });
     repeat(kFaultsFor, gentle_ ? 1500ms : 5ms, 3s, [this] { gentle_ ? change() : harm(); });
     repeat(kFaultsFor + kSettleFor, 1s, 2s, [this] { check_awake(); });
@@ -55,6 +57,15 @@ class Trial {
     Node* node = nullptr;
     std::uint64_t connection = 0;
     std::vector<std::size_t> unsettled;  // Its plain messages.
+  };
+
+  // A gateway's client. It publishes at any shard, and sends a write again until it has an answer.
+  struct Roamer {
+    std::uint64_t connection;
+    messaging::Trail trail;
+    std::optional<std::size_t> unanswered;
+    Slot slot = 0;
+    const Node* asked = nullptr;
   };
 
   messaging::HubLimits limits() {
@@ -103,8 +114,32 @@ class Trial {
       if (!writes) client.unsettled.push_back(text);
       stage.trace(Detail::kCommands, node.number, "publishes {} to {}{}", text, channel,
                   writes ? " with a write" : "");
-      writes ? node.publish_with_write(text, channel, slot, [&client] { client = {}; })
+      writes ? node.publish_with_write(text, channel, slot, {},
+                                       [&client](const messaging::Trail* named) {
+                                         if (named == nullptr) client = {};
+                                       })
              : node.publish(text, channel);
+    });
+  }
+
+  void publish(Roamer& client) {
+    if (client.asked != nullptr && client.asked->alive) return;
+    if (!client.unanswered) client.slot = random_.below(kSlotCount);
+    const auto owner = std::ranges::find_if(
+        fleet_.shards, [&](const Shard& shard) { return shard.record.slots.contains(client.slot); });
+    Node& node = fleet_.node(owner->primary);
+    client.asked = &node;
+    node.run([this, &node, &client, channel = stage.pick(channels_)] {
+      const auto answered = [&client](const messaging::Trail* named) {
+        client.asked = nullptr;
+        if (named != nullptr) client.trail.extend(*named), client.unanswered.reset();
+      };
+      if (!node.may_write(client.slot)) return answered(nullptr);
+      if (client.unanswered) return node.repeat_write(*client.unanswered, answered);
+      client.unanswered = judge.publish(client.connection, channel, true);
+      stage.trace(Detail::kCommands, node.number, "publishes {} to {} for a gateway", *client.unanswered,
+                  channel);
+      node.publish_with_write(*client.unanswered, channel, client.slot, client.trail, answered);
     });
   }
 
@@ -230,6 +265,7 @@ class Trial {
   Fleet fleet_;
   std::vector<std::string> channels_;
   std::vector<Client> clients_;
+  std::vector<Roamer> roamers_;
   std::uint64_t connections_ = 0;
   std::deque<Subscriber> subscribers_;
   std::map<const Subscriber*, Node*> homes_;
