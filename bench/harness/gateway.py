@@ -1,12 +1,13 @@
 """One `quorate gateway`."""
 
+import os
 import re
 import socket
 import ssl
 from typing import TYPE_CHECKING, Any
 
 from .process import Server, flags
-from .program import wait_until
+from .program import QUORATE, wait_until
 
 if TYPE_CHECKING:
     from .cluster import Cluster
@@ -27,6 +28,9 @@ class Gateway(Server):
 
     def start(self, wait: bool = True) -> None:
         settings = {"port": self.port, "join": ",".join(self.seeds)} | self.settings
+        # A test's load is too light to bring threads by itself.
+        if self.program == QUORATE and (threads := os.environ.get("GATEWAY_IO_THREADS")):
+            settings.setdefault("io_threads", threads)
         self.spawn([*self.wrapper, self.program, "gateway", *flags(settings)], self.env)
 
         def ready() -> bool:

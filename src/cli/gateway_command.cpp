@@ -1,12 +1,15 @@
 // quorate gateway.
 #include <absl/strings/str_split.h>
+#include <fmt/core.h>
 
 #include <memory>
 
+#include "base/numbers.h"
 #include "cli/descriptors.h"
 #include "cli/target.h"
 #include "commands/families.h"
 #include "gateway/server/server.h"
+#include "net/io_threads.h"
 #include "node/commands/families.h"
 #include "os/clock.h"
 #include "os/entropy.h"
@@ -27,9 +30,10 @@ struct GatewayOptions {
   unsigned memory_mib = 1024;
   unsigned max_clients = 65000;
   std::string io = "auto";
+  std::string io_threads = "auto";
 };
 
-void require(bool met, const char* otherwise) {
+void require(bool met, const std::string& otherwise) {
   if (!met) throw std::runtime_error(otherwise);
 }
 
@@ -40,6 +44,11 @@ gateway::Settings settings_from(const GatewayOptions& options) {
                              .io = options.io == "auto"    ? net::Io::kAuto
                                    : options.io == "epoll" ? net::Io::kEpoll
                                                            : net::Io::kUring};
+  if (options.io_threads != "auto") {
+    settings.io_threads = parse_decimal<unsigned>(options.io_threads);
+    require(settings.io_threads && settings.io_threads <= net::IoThreads::kMost,
+            fmt::format("--io-threads must be auto, or a number up to {}", net::IoThreads::kMost));
+  }
   gateway::Options& core = settings.core;
   core.max_clients = options.max_clients;
   for (const std::string& list : options.join) {
@@ -102,6 +111,7 @@ Action define_gateway(Arguments& arguments) {
       .within(16, 1 << 20);
   arguments.optional("--maxclients", options->max_clients, "The most client connections").within(1, 1 << 20);
   arguments.optional("--io", options->io, "How it moves bytes").one_of({"auto", "io_uring", "epoll"});
+  arguments.optional("--io-threads", options->io_threads, "Further threads that read and write sockets, or auto for as many as the load needs");
   arguments.optional("--listen-cert-file", options->listen_tls.certificate,
                      "Speak TLS to clients, with this certificate");
   arguments.optional("--listen-key-file", options->listen_tls.key, "That certificate's key");

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "net/io_threads.h"
 #include "net/stream.h"
 #include "net/uring.h"
 #include "os/clock.h"
@@ -33,7 +34,8 @@ Loop::Loop(Timer timer)
       wakeups_(os::checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "creating an event loop")),
       timer_(os::checked(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "creating a timer")),
       exact_timer_(timer == Timer::kExact),
-      read_buffer_(new char[Stream::kBulkReadBytes]) {
+      read_buffer_(new char[Stream::kBulkReadBytes]),
+      threads_(std::make_unique<IoThreads>(*this)) {
   // Each write and each expiry is an edge, so neither descriptor ever has to be read.
   control(epoll_, EPOLL_CTL_ADD, wakeups_.get(), EPOLLIN | EPOLLET);
   control(epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET);
@@ -63,10 +65,14 @@ void Loop::turn(Instant deadline, Rest rest) {
     sleep = false;
   }
   if (sleep) arm_timer(deadline);
-  if (!uring_) return dispatch(sleep);
-  uring_->exchange(sleep);
-  if (uring_->outgrown()) move_reads_to_epoll();
-  if (uring_->dispatch()) dispatch(false);
+  if (uring_) {
+    uring_->exchange(sleep);
+    if (uring_->outgrown()) move_reads_to_epoll();
+    if (uring_->dispatch()) dispatch(false);
+  } else {
+    dispatch(sleep);
+  }
+  threads_->deliver_reports();
 }
 
 bool Loop::reads_with_uring() const { return uring_ && uring_->reads(); }
@@ -77,7 +83,7 @@ void Loop::move_reads_to_epoll() {
   std::vector<pollfd> closes;
   for (Stream* const stream : uring_->stop_reading()) {
     stream->update_watch();
-    if (uring_->undelivered(*stream) == 0 && !stream->paused_) closes.push_back({stream->fd(), POLLRDHUP});
+    if (uring_->undelivered(*stream) == 0 && !stream->paused_ && stream->loan_ == nullptr) closes.push_back({stream->fd(), POLLRDHUP});
   }
   // The order of what came meanwhile is lost. A close goes first, or a consumer that has gone could take a
   // job.
@@ -105,7 +111,7 @@ void Loop::flush() {
     for (std::vector<Stream*>& streams : with_output_) {
       for (std::size_t i = 0; i < streams.size(); ++i) {  // NOLINT(modernize-loop-convert)
         Stream* const stream = std::exchange(streams[i], nullptr);
-        if (stream == nullptr) continue;
+        if (stream == nullptr || (stream->loan_ != nullptr && threads_->write(*stream))) continue;
         uring_ ? uring_->write(*stream) : stream->write_now();
         if (uring_ && uring_->full()) uring_->exchange(false);
       }
@@ -114,6 +120,7 @@ void Loop::flush() {
       if (uring_ && uring_->has_file_write() && !with_output_[1].empty()) uring_->exchange(false);
     }
   }
+  threads_->send_orders();
 }
 
 void Loop::begin_file_write(int fd, std::uint64_t at, std::string_view bytes) {

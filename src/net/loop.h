@@ -16,6 +16,7 @@
 
 namespace quorate::net {
 
+class IoThreads;
 class Stream;
 class Uring;
 
@@ -45,6 +46,7 @@ class Loop final : public os::AsyncWriter {
   std::array<std::span<std::byte>, 2> socket_holders() const;
   // It turns to epoll for its reads, for good, before its streams are too many for io_uring.
   bool reads_with_uring() const;
+  IoThreads& threads() { return *threads_; }
 
   // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
   void turn(Instant deadline) { turn(deadline, {}); }
@@ -70,6 +72,7 @@ class Loop final : public os::AsyncWriter {
   void await_file_write() override;
 
  private:
+  friend class IoThreads;
   friend class Stream;
 
   void queue_output(Stream& stream);
@@ -97,6 +100,7 @@ class Loop final : public os::AsyncWriter {
   std::unique_ptr<char[]> read_buffer_;
   bool turn_again_ = false;  // A stream's owner may have been waiting for output that has now gone.
   std::uint64_t turns_ = 0;
+  const std::unique_ptr<IoThreads> threads_;
 };
 
 // Calls a function whenever a descriptor, which it owns, is readable.

@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "net/io_threads.h"
 #include "net/tls.h"
 #include "net/uring.h"
 #include "os/socket.h"
@@ -40,7 +41,9 @@ void Stream::close() {
   if (std::exchange(queued_, false)) loop_.drop_output(*this);
   loop_.forget(fd());
   if (socket_ && loop_.uring_) loop_.uring_->forget(*this);
+  if (loan_ != nullptr) loop_.threads_->close(*this);
   socket_ = {};
+  writing_ = false;
   tls_.reset();
   out_.release();
   if (!offering_) in_.release();
@@ -57,10 +60,11 @@ void Stream::fail(int error) {
 
 void Stream::update_watch() {
   if (!socket_) return;
-  const bool reading = !paused_ && !input_ended_;
-  if (!loop_.reads_with_uring())
+  if (loan_ != nullptr && (paused_ || input_ended_ || congested_)) loop_.threads_->recall(*this);
+  const bool reading = !paused_ && !input_ended_ && loan_ == nullptr;
+  if (!loop_.reads_with_uring() && loan_ == nullptr)
     return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
-  loop_.uring_->set_reading(*this, reading);
+  if (loop_.reads_with_uring()) loop_.uring_->set_reading(*this, reading);
   congested_ ? loop_.watch(fd(), EPOLLOUT, *this) : loop_.forget(fd());
 }
 
@@ -93,9 +97,9 @@ std::uint64_t Stream::position_after(std::size_t consumed) {
 }
 
 std::size_t Stream::unread() const {
-  int in_kernel = 0;
-  if (::ioctl(socket_.get(), FIONREAD, &in_kernel) < 0) return 0;
-  return in_kernel + (loop_.uring_ ? loop_.uring_->undelivered(*this) : 0);
+  if (!socket_) return 0;
+  const std::size_t in_ring = loop_.uring_ ? loop_.uring_->undelivered(*this) : 0;
+  return in_ring + (loan_ != nullptr ? loop_.threads_->unread(*this) : os::unread_bytes(fd()));
 }
 
 void Stream::read_now() {
@@ -113,6 +117,10 @@ void Stream::received(std::string_view bytes) {
     return on_end_of_input();
   }
   all_received_ += bytes.size();
+  if (loop_.threads_->count() > 0 && loan_ == nullptr && !bulk_ && !paused_ && !congested_) {
+    loop_.threads_->lend(*this);
+    update_watch();
+  }
   if (!tls_) return deliver(bytes);
   const bool shaking_hands = !tls_->established();
   if (!tls_->decrypt(bytes, in_)) {
@@ -166,7 +174,7 @@ void Stream::release(std::size_t bytes) {
 }
 
 void Stream::send(std::string_view head, std::string_view body) {
-  if (body.size() >= kLargeWrite && socket_ && !tls_ && !congested_ && unreleased() == 0) {
+  if (body.size() >= kLargeWrite && socket_ && !tls_ && !congested_ && !writing_ && unreleased() == 0) {
     const auto part = [](std::string_view bytes) {
       return iovec{const_cast<char*>(bytes.data()), bytes.size()};
     };
@@ -202,7 +210,7 @@ void Stream::end_output() {
 std::size_t Stream::unsent() const { return out_.size() - sent_ + (tls_ ? tls_->output().size() : 0); }
 
 void Stream::queue_output() {
-  if (queued_ || congested_ || !socket_) return;
+  if (queued_ || congested_ || writing_ || !socket_) return;
   queued_ = true;
   loop_.queue_output(*this);
 }

@@ -9,6 +9,7 @@
 namespace quorate::net {
 
 class TlsSession;
+struct Loan;
 
 // Output is appended to out() and stays there until it is released. A stream must not be destroyed from
 // inside one of its own callbacks.
@@ -76,6 +77,7 @@ class Stream : Watcher {
   int error() const { return error_; }
 
  private:
+  friend class IoThreads;
   friend class Loop;
   friend class Uring;
 
@@ -101,9 +103,11 @@ class Stream : Watcher {
   bool queued_ = false;     // On the loop's list of streams with output.
   bool congested_ = false;  // The kernel takes no more for now.
   bool offering_ = false;   // on_input is reading in_.
+  bool writing_ = false;    // An I/O thread has a copy of the start of its output.
   bool paused_ = false;
   bool input_ended_ = false;
   bool turn_after_writes_ = false;
+  Loan* loan_ = nullptr;  // While an I/O thread has its socket.
   std::unique_ptr<TlsSession> tls_;
   resp::Buffer in_;
   std::size_t consumed_ = 0;

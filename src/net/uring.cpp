@@ -117,6 +117,10 @@ std::size_t Uring::undelivered(const Stream& stream) const {
   return std::cmp_less(stream.fd(), readers_.size()) ? readers_[stream.fd()].undelivered : 0;
 }
 
+bool Uring::is_reading(const Stream& stream) const {
+  return std::cmp_less(stream.fd(), readers_.size()) && readers_[stream.fd()].armed;
+}
+
 Uring::Reader* Uring::reader_of(const Arrival& arrival) {
   if (kind_of(arrival.tag) != kRead) return nullptr;
   const int fd = index_of(arrival.tag);

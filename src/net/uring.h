@@ -41,6 +41,8 @@ class Uring {
   void set_reading(Stream& stream, bool reading);
   // What it has taken from the stream's socket, and not yet begun to hand over.
   std::size_t undelivered(const Stream& stream) const;
+  // It may yet hand over input, although the stream wants no more.
+  bool is_reading(const Stream& stream) const;
   // Precedes closing the stream's socket.
   void forget(Stream& stream);
 

@@ -9,6 +9,8 @@
 #include <optional>
 #include <vector>
 
+#include "os/control_groups.h"
+
 namespace quorate::node {
 namespace {
 
@@ -48,10 +50,7 @@ std::optional<std::uint64_t> number_named(std::string_view wanted, const fs::pat
   return std::nullopt;
 }
 
-struct ControlGroup {
-  fs::path folder;
-  bool unified;
-
+struct ControlGroup : os::ControlGroup {
   std::uint64_t limit() const {
     return unified ? std::min(limit_in(folder / "memory.max"), limit_in(folder / "memory.high"))
                    : limit_in(folder / "memory.limit_in_bytes");
@@ -71,16 +70,7 @@ struct ControlGroup {
 // This process's, and all above it.
 std::vector<ControlGroup> control_groups() {
   std::vector<ControlGroup> all;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == std::string::npos) continue;
-    const fs::path root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    for (fs::path group = line.substr(line.find(":/") + 2);; group = group.parent_path()) {
-      all.push_back({root / group, unified});
-      if (!group.has_relative_path()) break;
-    }
-  }
+  for (os::ControlGroup& group : os::control_groups("memory")) all.push_back({std::move(group)});
   return all;
 }
 

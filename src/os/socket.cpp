@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -137,6 +138,12 @@ Fd start_connect(const Endpoint& endpoint) {
   ::close(socket.release());
   errno = error;
   return socket;
+}
+
+std::size_t unread_bytes(int socket) {
+  int bytes = 0;
+  ::ioctl(socket, FIONREAD, &bytes);
+  return bytes;
 }
 
 int socket_error(int socket) {

@@ -57,6 +57,8 @@ Fd accept_tcp(int listener);
 // On an immediate failure it returns no descriptor and leaves errno set.
 Fd start_connect(const Endpoint& endpoint);
 int socket_error(int socket);
+// The input that waits in the kernel.
+std::size_t unread_bytes(int socket);
 
 // Resolves, connects and waits for the outcome. Throws std::runtime_error, naming the address.
 Fd connect_tcp(const Address& address, Duration timeout);

@@ -8,6 +8,7 @@
 #include "gateway/server/site.h"
 #include "gateway/server/sockets.h"
 #include "net/errands.h"
+#include "net/io_scaler.h"
 #include "net/listener.h"
 #include "os/clock.h"
 #include "os/log.h"
@@ -39,12 +40,13 @@ class Server {
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
-                 [this](std::string_view input) { return serve_http(input, gateway_, settings_.core); }),
+                 [this](std::string_view input) { return serve_http(input, {gateway_, settings_.core, loop_.threads().count()}); }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
     // that has gone would then stay blocked, and take an element.
     const bool local = settings_.io == net::Io::kAuto && !settings_.unix_socket.empty();
     loop_.choose_io(local ? net::Io::kEpoll : settings_.io);
+    loop_.threads().set_count(settings_.io_threads.value_or(0));
     if (settings_.address) {
       os::Fd socket = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
       os::keep_alive(socket.get(), kClientKeepAlive);
@@ -93,6 +95,7 @@ class Server {
     Instant due = gateway_.turn();
     const Instant now = os::now();
     if (now >= next_file_check_) read_files();
+    if (!settings_.io_threads) due = std::min(due, scaler_.tick(now, spare_processors_));
     for (net::Listener& listener : listeners_) due = std::min(due, listener.tick(now));
     return std::min({due, next_file_check_, sockets_.tick(now), service_manager_.tick(now)});
   }
@@ -159,6 +162,8 @@ class Server {
   std::list<net::Listener> listeners_;
   os::ServiceManager service_manager_;
   net::Errands errands_{loop_, "files"};
+  net::IoScaler scaler_{loop_.threads()};
+  const unsigned spare_processors_ = os::usable_processors() - 1;
   int signals_seen_ = 0;
   Instant next_file_check_{};
   std::string reload_failure_;

@@ -1,4 +1,4 @@
-// A running gateway: one thread that drives the core with real sockets, until a signal stops it.
+// A running gateway: one thread drives the core with real sockets, until a signal stops it. While that thread is saturated, others make the sockets' system calls.
 #pragma once
 
 #include <optional>
@@ -21,6 +21,7 @@ struct Settings {
   std::optional<net::TlsContext> tls_for_clients;  // On `address`.
   bool demand_certificates = false;
   net::Io io = net::Io::kAuto;
+  std::optional<unsigned> io_threads;  // None for as many as the load needs.
 };
 
 // It must be the process's only thread so far. Throws std::runtime_error if it cannot listen.

@@ -9,13 +9,15 @@
 namespace quorate::gateway {
 namespace {
 
-std::string metrics(const Gateway& gateway, const Options& options) {
+std::string metrics(const Site& site) {
+  const Gateway& gateway = site.gateway;
   const Stats& stats = gateway.stats();
   net::Exposition out;
   out.family("gateway_info", "Always 1. The labels describe the gateway.");
-  out.sample(net::label("id", gateway.id()) + ',' + net::label("version", options.version), 1);
+  out.sample(net::label("id", gateway.id()) + ',' + net::label("version", site.options.version), 1);
   out.add("gateway_ready", "1 if it is in touch with the cluster.", gateway.ready());
   out.add("gateway_cpu_seconds_total", "Processor time.", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  out.add("gateway_io_threads", "Threads that read and write sockets for the main one.", site.io_threads);
   out.add("gateway_clients", "Open client connections.", gateway.clients().open());
   out.add("gateway_connections_total", "Client connections.", "outcome",
           {{"accepted", stats.connections}, {"rejected", stats.rejected}});
@@ -50,24 +52,23 @@ std::string metrics(const Gateway& gateway, const Options& options) {
   return std::move(out.text);
 }
 
-net::http::Response route(const net::http::Request& request, const Gateway& gateway, const Options& options) {
+net::http::Response route(const net::http::Request& request, const Site& site) {
   if (request.status == net::http::Request::Status::kMalformed)
     return {HTTP_STATUS_BAD_REQUEST, "The request is malformed, or too long\n"};
   if (request.path == "/live") return {HTTP_STATUS_OK, "live\n"};
-  if (request.path == "/ready" && gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
+  if (request.path == "/ready" && site.gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
   if (request.path == "/ready") return {HTTP_STATUS_SERVICE_UNAVAILABLE, "not in touch with the cluster\n"};
   if (request.path == "/metrics")
-    return {HTTP_STATUS_OK, metrics(gateway, options), "text/plain; version=0.0.4"};
+    return {HTTP_STATUS_OK, metrics(site), "text/plain; version=0.0.4"};
   return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /live or /ready\n"};
 }
 
 }  // namespace
 
-std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway,
-                                      const Options& options) {
+std::optional<std::string> serve_http(std::string_view input, const Site& site) {
   const auto request = net::http::Request::parse(input);
   if (request.status == net::http::Request::Status::kIncomplete) return std::nullopt;
-  return route(request, gateway, options).encoded(request.head);
+  return route(request, site).encoded(request.head);
 }
 
 }  // namespace quorate::gateway

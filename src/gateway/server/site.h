@@ -8,7 +8,14 @@
 
 namespace quorate::gateway {
 
-// The whole response, or nothing if the request is incomplete. `rejected` counts connections over the limit.
-std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway, const Options& options);
+// What the pages describe.
+struct Site {
+  const Gateway& gateway;
+  const Options& options;
+  unsigned io_threads;
+};
+
+// The whole response, or nothing if the request is incomplete.
+std::optional<std::string> serve_http(std::string_view input, const Site& site);
 
 }  // namespace quorate::gateway
