@@ -111,7 +111,8 @@ Action define_gateway(Arguments& arguments) {
       .within(16, 1 << 20);
   arguments.optional("--maxclients", options->max_clients, "The most client connections").within(1, 1 << 20);
   arguments.optional("--io", options->io, "How it moves bytes").one_of({"auto", "io_uring", "epoll"});
-  arguments.optional("--io-threads", options->io_threads, "Further threads that read and write sockets, or auto for as many as the load needs");
+  arguments.optional("--io-threads", options->io_threads,
+                     "Further threads that read and write sockets, or auto for as many as the load needs");
   arguments.optional("--listen-cert-file", options->listen_tls.certificate,
                      "Speak TLS to clients, with this certificate");
   arguments.optional("--listen-key-file", options->listen_tls.key, "That certificate's key");

@@ -88,6 +88,7 @@ std::string_view Executor::Parts::refuse_for_memory() {
 
 // A request may store what it brought and a little more, which a shard that evicts makes room for later.
 void Executor::Parts::begin_undo(const Call& call) {
+  transactions.versions.begin_undo();
   constexpr std::size_t kLeeway = 32 << 20;
   std::size_t brought = call.session.in_multi ? call.session.transaction->bytes() : 0;
   for (const std::string_view argument : call.args) brought += argument.size();
@@ -140,9 +141,13 @@ void Executor::Parts::check_time() {
 
 void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
   if (call.reply.overflowed()) stop_for_long_reply();
-  if (!current.stopped) return db.commit();
+  if (!current.stopped) {
+    transactions.versions.end_undo(false);
+    return db.commit();
+  }
   if (db.undoable()) {
     db.roll_back();
+    transactions.versions.end_undo(true);
     messages.resize(messages_before_undo);
   }
   // Keys that expired outside the undo log stay gone, so their notifications stand.

@@ -32,6 +32,25 @@ bool WatchVersions::unchanged_since(std::string_view version, std::string_view k
   return false;
 }
 
+void WatchVersions::forget(std::string_view key) {
+  for (StringMap<Listing>& keys : generations_) {
+    const auto listed = keys.find(key);
+    if (listed == keys.end()) continue;
+    if (undo_) undo_->emplace_back(key, listed->second);
+    if (&keys == generations_.data()) young_bytes_ -= cost_of(key);
+    return keys.erase(listed);
+  }
+}
+
+void WatchVersions::end_undo(bool undone) {
+  const auto forgotten = std::exchange(undo_, std::nullopt);
+  if (!undone || !forgotten) return;
+  for (const auto& [key, listing] : *forgotten) {
+    generations_[0].try_emplace(key, listing);
+    young_bytes_ += cost_of(key);
+  }
+}
+
 void WatchVersions::start_generation(Instant now) {
   generations_[1] = std::exchange(generations_[0], {});
   young_bytes_ = 0;

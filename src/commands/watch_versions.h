@@ -7,8 +7,11 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/slots.h"
 #include "base/time.h"
@@ -31,9 +34,11 @@ class WatchVersions {
   bool unchanged_since(std::string_view version, std::string_view key) const;
 
   void key_changed(std::string_view key) {
-    if (!generations_[0].empty() && generations_[0].erase(key) != 0) young_bytes_ -= cost_of(key);
-    if (!generations_[1].empty()) generations_[1].erase(key);
+    if (size() > 0) forget(key);
   }
+  // A request that is undone has changed no key. Its gateway may send it again with the same version.
+  void begin_undo() { undo_.emplace(); }
+  void end_undo(bool undone);
   template <typename Test>
   void forget_if(Test test) {
     for (StringMap<Listing>& keys : generations_) {
@@ -58,12 +63,14 @@ class WatchVersions {
   };
 
   static std::size_t cost_of(std::string_view key) { return key.size() + 96; }
+  void forget(std::string_view key);
   void start_generation(Instant now);
 
   const std::uint64_t run_;
   std::uint64_t next_ = 0;
   std::array<StringMap<Listing>, 2> generations_;  // The young one first.
   std::size_t young_bytes_ = 0;
+  std::optional<std::vector<std::pair<std::string, Listing>>> undo_;
   Instant ages_at_ = kNever;
 };
 

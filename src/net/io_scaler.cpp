@@ -45,10 +45,10 @@ Instant IoScaler::tick(Instant now, unsigned most) {
     }
     const Duration idle = os::idle_time();
     const Duration time = now - std::exchange(measured_at_, now);
-    const unsigned wanted =
-        io_threads_wanted(threads_.count(), {processors_needed(std::exchange(loop_, loop), loop, time),
-                                             processors_needed(std::exchange(io_, io), io, time),
- std::max(1.0 * (idle - std::exchange(idle_, idle)) / time, 0.0)});
+    const unsigned wanted = io_threads_wanted(
+        threads_.count(), {processors_needed(std::exchange(loop_, loop), loop, time),
+                           processors_needed(std::exchange(io_, io), io, time),
+                           std::max(1.0 * (idle - std::exchange(idle_, idle)) / time, 0.0)});
     if (wanted >= threads_.count()) needed_at_ = now;
     const unsigned kept = now < needed_at_ + kKeepSpareThreads ? threads_.count() : 0;
     threads_.set_count(std::min(std::max(wanted, kept), most));

@@ -83,7 +83,8 @@ void Loop::move_reads_to_epoll() {
   std::vector<pollfd> closes;
   for (Stream* const stream : uring_->stop_reading()) {
     stream->update_watch();
-    if (uring_->undelivered(*stream) == 0 && !stream->paused_ && stream->loan_ == nullptr) closes.push_back({stream->fd(), POLLRDHUP});
+    if (uring_->undelivered(*stream) == 0 && !stream->paused_ && stream->loan_ == nullptr)
+      closes.push_back({stream->fd(), POLLRDHUP});
   }
   // The order of what came meanwhile is lost. A close goes first, or a consumer that has gone could take a
   // job.

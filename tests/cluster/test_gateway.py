@@ -135,6 +135,12 @@ def test_open_watches_take_no_links(gateway, client):
         assert results[0::2] == [None] * 50 and results[1::2] == [[count] for count in range(1, 51)]
 
 
+def test_a_watched_transaction_with_a_large_reply_runs(client):
+    large = "x" * 300_000
+    assert client.pipeline([("SET", "{k}large", large), ("WATCH", "{k}n")]) == ["OK", "OK"]
+    assert client.pipeline([("MULTI",), ("INCR", "{k}n"), ("GET", "{k}large"), ("EXEC",)])[-1] == [1, large]
+
+
 def test_scripts_and_functions_work_on_every_shard(cluster, client):
     keys = [cluster.key(shard) for shard in range(3)]
     sha = client.call("SCRIPT", "LOAD", "return redis.call('incr', KEYS[1])")

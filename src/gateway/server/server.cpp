@@ -40,7 +40,9 @@ class Server {
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
-                 [this](std::string_view input) { return serve_http(input, {gateway_, settings_.core, loop_.threads().count()}); }),
+                 [this](std::string_view input) {
+                   return serve_http(input, {gateway_, settings_.core, loop_.threads().count()});
+                 }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
     // that has gone would then stay blocked, and take an element.

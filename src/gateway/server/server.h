@@ -1,4 +1,5 @@
-// A running gateway: one thread drives the core with real sockets, until a signal stops it. While that thread is saturated, others make the sockets' system calls.
+// A running gateway: one thread drives the core with real sockets, until a signal stops it. While that thread
+// is saturated, others make the sockets' system calls.
 #pragma once
 
 #include <optional>

@@ -122,6 +122,21 @@ TEST_F(VersionTest, FailsWheneverItsKeyMayHaveChanged) {
   }
 }
 
+TEST_F(VersionTest, SurvivesARequestThatIsUndoneButNoExpiryInIt) {
+  executor.options().max_reply_bytes = 500;
+  run("set {w}long " + std::string(1000, 'x'));
+  const auto undo_a_write = [&] {
+    EXPECT_TRUE(transact({"incr w", "get {w}long"}).starts_with("-EXECABORT"));
+  };
+  run("set w 1 px 100");
+  const std::string version = take_version();
+  undo_a_write();
+  EXPECT_TRUE(holds(version));
+  advance(101);
+  undo_a_write();
+  EXPECT_FALSE(holds(version));
+}
+
 TEST_F(VersionTest, CountsOnlyInTheRunThatGaveIt) {
   std::string version = take_version();
   take_version();
