@@ -29,6 +29,7 @@ class ReplicationHost final : public replication::Host, public LinkUser {
     parts_.links.send(link, head, body);
   }
   std::size_t unsent(LinkId link) const override { return parts_.links.unsent(link); }
+  replication::Delivery delivery(LinkId link) const override { return parts_.links.delivery(link); }
   replication::PacketCounts packets(LinkId link) const override {
     const os::SegmentCounts counts = os::segment_counts(parts_.links.fd(link));
     return {counts.sent, counts.lost};

@@ -246,8 +246,8 @@ bool Copy::begin_repair(CopyId id, const History& history, Offset from) {
   return true;
 }
 
-bool Copy::add_piece(std::string_view entries) {
-  if (!stream_.apply_through(end()) || stream_.applied != end() || !stream_.dataset.apply(entries))
+bool Copy::add_piece(std::string_view entries, Offset stamp) {
+  if (!stream_.apply_through(stamp) || stream_.applied != stamp || !stream_.dataset.apply(entries))
     return false;
   if (!dirty_keys_) snapshotter_.add(entries);
   return true;

@@ -46,8 +46,8 @@ class Copy {
   // Loads and compacts. `contested` is the View's. Returns when to call again.
   Instant turn(Instant now, bool contested);
   void compact() { compaction_asked_ = true; }
-  // As Brake::holds_until, for its own snapshot.
-  Instant holds_writes_until(Instant now) { return snapshotter_.holds_writes_until(now); }
+  // As Brake::write_limit, for its own snapshot.
+  Offset write_limit(Instant now) { return snapshotter_.write_limit(now); }
 
   // ---- Changes of tenure and of copy ----
 
@@ -71,7 +71,8 @@ class Copy {
   Offset repair_floor() const { return std::max(stream_.commit, in_snapshot_); }
   // Null unless it is being repaired.
   const DirtyKeys* dirty_keys() const { return dirty_keys_.get(); }
-  bool add_piece(std::string_view entries);
+  // Applies the stream through `stamp`, which it must not have passed, and then the piece.
+  bool add_piece(std::string_view entries, Offset stamp);
   void end_rebuild();
 
   // ---- The stream ----

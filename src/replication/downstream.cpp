@@ -7,6 +7,7 @@
 namespace quorate::replication {
 namespace {
 
+constexpr Duration kFirstAckWithin = 100ms;
 constexpr std::size_t kUnsentFrames = 4;
 // Writes go as fast as the wait set's window lets them. With no more than that, a copy that is behind would
 // stay behind.
@@ -21,7 +22,8 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       sent_at_(now),
       acked_{.end = welcome.from},
       heard_at_(now),
-      brake_(context.options, context.copy.end()),
+      brake_(context.options, context.copy.end(), now + kFirstAckWithin),
+      pace_(2 * context.options.step_bytes()),
       pieces_(context, link, welcome) {
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
   wire::send(context.host, link, welcome);
@@ -40,12 +42,18 @@ bool Downstream::receive(const wire::Ack& ack, Instant now) {
   return true;
 }
 
-Instant Downstream::holds_writes_until(Instant now) {
+Offset Downstream::write_limit(Instant now) {
   const Offset end = context_->copy.end();
-  const Instant until = brake_.holds_until(end, now);
-  if (pieces_.walking() || end - acked_.end > context_->options.frame_bytes) return until;
+  const Offset limit = brake_.write_limit(end, now);
+  if (pieces_.walking() || end - acked_.end > context_->options.frame_bytes) return limit;
   brake_.forgive();
-  return {};
+  return kNoWriteLimit;
+}
+
+Urgency Downstream::urgency() const {
+  const View& view = *context_->view;
+  const bool shard_at_risk = view.in_sync.size() < std::max(view.min_copies, 2U);
+  return shard_at_risk || brake_.pressed() ? Urgency::kUrgent : Urgency::kRoutine;
 }
 
 // An eligible copy may yet take over without the lone writes.
@@ -60,11 +68,29 @@ bool Downstream::has_room() const {
 
 Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now) {
   const std::size_t window = context_->options.unconfirmed_bytes * (waited_for ? 1 : kCatchUpWindows);
-  if (!pieces_.pinned()) send_stream(rounds, sync_to, window, now);
-  const bool more_pieces = pieces_.walking() && send_piece(now);
+  // The live stream is never paced, and goes ahead of the turn's pieces.
+  const auto catches_up = [&] {
+    return !waited_for && !pieces_.walking() &&
+           sent_ + kUnsentFrames * context_->options.frame_bytes < rounds.sealed_end();
+  };
+  const auto step = [&](std::size_t bytes) -> std::optional<std::size_t> {
+    if (!pieces_.walking()) {
+      const std::size_t sent = send_stream(rounds, sync_to, window, bytes, now);
+      return sent > 0 ? std::optional(sent) : std::nullopt;
+    }
+    if ((!pieces_.pinned() && sent_ < context_->copy.end()) || !has_room() || !pieces_.has_room())
+      return std::nullopt;
+    sent_at_ = now;
+    return pieces_.send(bytes, brake_);
+  };
+  if (!pieces_.pinned() && !catches_up()) send_stream(rounds, sync_to, window, SIZE_MAX, now);
+  Instant next = kNever;
+  if (pieces_.walking() || catches_up())
+    next = pace_.turn(
+        urgency(), [&] { return context_->host.delivery(link_); }, step);
   const Duration keep_alive = context_->timing().keep_alive;
   if (now >= sent_at_ + keep_alive) nudge(now);
-  return more_pieces ? now : sent_at_ + keep_alive;
+  return std::min(next, sent_at_ + keep_alive);
 }
 
 void Downstream::nudge(Instant now) {
@@ -72,7 +98,8 @@ void Downstream::nudge(Instant now) {
   sent_at_ = now;
 }
 
-void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now) {
+std::size_t Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t window,
+                                    std::size_t most, Instant now) {
   const Stream& stream = context_->copy.stream();
   // A piece is stamped with the stream's very end, so a follower that takes pieces gets unsealed bytes too.
   const Offset goal = pieces_.walking() ? stream.end() : std::max(sent_, rounds.sealed_end());
@@ -81,14 +108,17 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
     return (sync_asked_ < sync_to && sync_to <= sent_) ||
            (sync_asked_ < rounds.must_sync() && sync_asked_ < sent_);
   };
+  std::size_t left = most;
   while (sent_ < goal || sent_round_ < rounds.sealed() || sync_due()) {
-    if (!has_room() || sent_ - acked_.end > window) return;
+    if (left == 0 || !has_room() || sent_ - acked_.end > window) break;
     const bool from_disk = sent_ < stream.backlog.start();
     const std::string_view bytes =
-        from_disk ? replay_->read(sent_).substr(0, goal - sent_) : stream.backlog.read(sent_, goal);
-    if (from_disk && bytes.empty()) return;
+        (from_disk ? replay_->read(sent_).substr(0, goal - sent_) : stream.backlog.read(sent_, goal))
+            .substr(0, left);
+    if (from_disk && bytes.empty()) break;
     if (from_disk) QUORATE_PROBE("stream_sent_from_the_log");
     sent_ = sent_ + bytes.size();
+    left -= bytes.size();
     wire::Batch batch{.commit = commit(), .sync = sync_due()};
     if (sent_ >= rounds.sealed_end()) {
       batch.ack_after = context_->view->ack_after;
@@ -100,13 +130,7 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
     wire::send(context_->host, link_, batch, bytes);
     sent_at_ = now;
   }
-}
-
-bool Downstream::send_piece(Instant now) {
-  if (!pieces_.pinned() && sent_ < context_->copy.end()) return false;
-  if (!has_room() || !pieces_.send(brake_)) return false;
-  sent_at_ = now;
-  return true;
+  return most - left;
 }
 
 }  // namespace quorate::replication

@@ -34,8 +34,8 @@ class Downstream {
   // Sends an empty batch, which the follower answers at once. If an earlier packet was lost, in either
   // direction, the gap that this shows makes TCP send it again without waiting for its timer.
   void nudge(Instant now);
-  // As Brake::holds_until, for a follower that replies do not wait for.
-  Instant holds_writes_until(Instant now);
+  // As Brake::write_limit, for a follower that replies do not wait for.
+  Offset write_limit(Instant now);
   // In its place, while the follower must hold no write.
   void forgive() { brake_ = Brake(context_->options, context_->copy.end()); }
   Instant lets_go_until() const { return brake_.let_go_until(); }
@@ -43,8 +43,10 @@ class Downstream {
  private:
   bool has_room() const;
   Offset commit() const;
-  void send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now);
-  bool send_piece(Instant now);
+  Urgency urgency() const;
+  // Returns how many bytes it sent, which are at most `most`.
+  std::size_t send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, std::size_t most,
+                          Instant now);
 
   Context* context_;
   LinkId link_;
@@ -55,6 +57,7 @@ class Downstream {
   wire::Ack acked_;
   Instant heard_at_;
   Brake brake_;
+  BulkPace pace_;
 
   std::optional<LogReplay> replay_;
   PieceSender pieces_;

@@ -34,9 +34,10 @@ Export::Step Export::next(std::string& entries) {
     std::string_view run = stream.backlog.entries(sent_, stream.end(), scratch);
     if (run.empty()) return lose(), Step::kLost;  // A client named a place inside an entry.
     sent_ = sent_ + run.size();
-    brake_.handled(run.size());
     while (const std::optional<Entry> entry = take_entry(run)) {
-      if (entry->slot == kLibrarySlot || slots_.contains(entry->slot)) entries.append(entry->whole);
+      const bool wanted = entry->slot == kLibrarySlot || slots_.contains(entry->slot);
+      wanted ? brake_.handled(entry->whole.size()) : brake_.skipped(entry->whole.size());
+      if (wanted) entries.append(entry->whole);
     }
   }
   finished_ |= !cursor_;
@@ -49,8 +50,8 @@ Export::Step Export::next(std::string& entries) {
   return Step::kMore;
 }
 
-Instant Export::holds_writes_until(Instant now) {
-  return copy_ != nullptr ? brake_.holds_until(copy_->end(), now) : Instant();
+Offset Export::write_limit(Instant now) {
+  return copy_ != nullptr ? brake_.write_limit(copy_->end(), now) : kNoWriteLimit;
 }
 
 std::optional<Offset> Export::needs() const { return copy_ != nullptr ? std::optional(sent_) : std::nullopt; }

@@ -37,8 +37,8 @@ class Export {
   bool has_snapshot() const { return has_snapshot_; }
   // It has been up to date, or has no end to reach.
   bool finished() const { return finished_; }
-  // As Brake::holds_until.
-  Instant holds_writes_until(Instant now);
+  // As Brake::write_limit.
+  Offset write_limit(Instant now);
 
  private:
   Copy* copy_;  // Null once lost.

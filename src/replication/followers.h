@@ -47,8 +47,8 @@ class Followers {
   void commands_ran() { policy_.commands_ran(); }
   // Sends, admits and evicts. Returns when to call again.
   Instant turn(bool slots_arrive, Instant now);
-  // As Brake::holds_until, for the copies that are on their way in.
-  Instant holds_writes_until(Instant now);
+  // As Brake::write_limit, for the copies that are on their way in.
+  Offset write_limit(Instant now);
 
   // Asks every copy, this one too, to sync the stream through its present end, and returns that.
   Offset request_sync();

@@ -6,6 +6,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "replication/bulk_pace.h"
 #include "replication/control.h"
 #include "replication/losses.h"
 #include "replication/progress.h"
@@ -41,6 +42,8 @@ class Host {
   virtual void send(LinkId link, std::string_view head, std::string_view body) = 0;
   // Bytes queued on the link that the kernel has not taken yet.
   virtual std::size_t unsent(LinkId link) const = 0;
+  // As of this moment, which may be later than the turn's.
+  virtual Delivery delivery(LinkId link) const = 0;
   // What the kernel has sent on the link, and had to send again.
   virtual PacketCounts packets(LinkId) const { return {}; }
   // Drops the link and whatever is queued on it. No event follows for it.

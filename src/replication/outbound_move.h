@@ -23,10 +23,10 @@ class OutboundMove {
   Instant turn(Instant now);
   void stalled(Instant now, Duration length) { progress_at_ = std::min(now, progress_at_ + length); }
   void close_link();
-  // As Brake::holds_until. Being up to date is not enough for a move, which needs a lull to stop its slots
+  // As Brake::write_limit. Being up to date is not enough for a move, which needs a lull to stop its slots
   // in.
-  Instant holds_writes_until(Instant now) {
-    return stage_ == Stage::kCopying ? source_->holds_writes_until(now) : Instant();
+  Offset write_limit(Instant now) {
+    return stage_ == Stage::kCopying ? source_->write_limit(now) : kNoWriteLimit;
   }
 
  private:

@@ -26,18 +26,30 @@ bool PieceReceiver::ask_for_dirty_keys() {
 }
 
 bool PieceReceiver::take(const wire::Piece& piece) {
-  Copy& copy = context_->copy;
+  const Copy& copy = context_->copy;
   if (!copy.partial() || (copy.dirty_keys() != nullptr && !asked_)) return false;
+  if (waiting() && queue_.back().last) return false;
   ++frames_;
-  std::string_view entries = piece.bytes;
-  if (piece.ends == wire::Piece::Ends::kNothing || !piece_.empty()) entries = piece_.append(entries);
-  if (piece.ends == wire::Piece::Ends::kNothing) return true;
-  if (!copy.add_piece(entries)) return false;
-  piece_ = std::string();
+  piece_ += piece.bytes;
+  if (piece.ends != wire::Piece::Ends::kNothing)
+    queue_.push_back(
+        {std::exchange(piece_, {}), copy.end(), frames_, piece.ends == wire::Piece::Ends::kSnapshot});
+  return true;
+}
+
+bool PieceReceiver::add_next(bool output_is_queued) {
+  gave_way_ = output_is_queued && !gave_way_;
+  if (gave_way_) return true;
+  Copy& copy = context_->copy;
+  const Queued piece = std::move(queue_.front());
+  queue_.pop_front();
+  if (piece.stamp < copy.end()) QUORATE_PROBE("stream_overtook_a_piece");
+  if (!copy.add_piece(piece.entries, piece.stamp)) return false;
+  added_frames_ = piece.frames;
   // From its first piece on, the primary's cursor sees to the keys that turn dirty.
   if (asked_ && !covered_.has_value())
     covered_ = copy.dirty_keys()->count() == asked_ || QUORATE_BROKEN("N4_passed");
-  if (piece.ends == wire::Piece::Ends::kSnapshot) end_pieces();
+  if (piece.last) end_pieces();
   return true;
 }
 
@@ -48,7 +60,7 @@ void PieceReceiver::end_pieces() {
 }
 
 void PieceReceiver::describe(wire::Ack& ack) const {
-  if (context_->copy.disk().snapshot_has_room()) ack.piece_frames = frames_;
+  if (context_->copy.disk().snapshot_has_room()) ack.piece_frames = added_frames_;
 }
 
 }  // namespace quorate::replication

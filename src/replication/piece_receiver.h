@@ -1,6 +1,9 @@
 // The follower's half of a full copy or a repair: gathers the pieces that come on one link, and adds them to
-// the copy.
+// the copy. They wait in a queue, which the primary's window bounds, so that the stream behind them is logged
+// and acknowledged first.
 #pragma once
+
+#include <deque>
 
 #include "replication/context.h"
 #include "replication/frames.h"
@@ -11,8 +14,13 @@ class PieceReceiver {
  public:
   PieceReceiver(Context& context, LinkId link) : context_(&context), link_(link) {}
 
+  // Until this ends, nothing else may apply the stream, which must stop at each piece's stamp.
+  bool waiting() const { return !queue_.empty(); }
+
   // Each is false if the link must be closed.
   bool take(const wire::Piece& piece);
+  // Adds the oldest piece that waits. With `output_is_queued`, it may leave that to the next call.
+  bool add_next(bool output_is_queued);
   // Does nothing unless the copy is being repaired, and no request is open.
   bool ask_for_dirty_keys();
 
@@ -20,12 +28,22 @@ class PieceReceiver {
   void describe(wire::Ack& ack) const;
 
  private:
+  struct Queued {
+    std::string entries;
+    Offset stamp;
+    std::uint64_t frames;  // That had come by its end.
+    bool last;
+  };
+
   void end_pieces();
 
   Context* context_;
   LinkId link_;
   std::string piece_;
+  std::deque<Queued> queue_;
   std::uint64_t frames_ = 0;
+  std::uint64_t added_frames_ = 0;
+  bool gave_way_ = false;
 
   // For a repair.
   unsigned requests_ = 0;

@@ -3,7 +3,7 @@
 namespace quorate::replication {
 namespace {
 
-constexpr std::uint64_t kPieceFramesInFlight = 64;
+constexpr std::size_t kFullFramesInFlight = 32;
 
 }  // namespace
 
@@ -13,8 +13,9 @@ PieceSender::PieceSender(Context& context, LinkId link, const wire::Welcome& wel
 }
 
 bool PieceSender::receive(const wire::Ack& ack) {
-  if (ack.piece_frames > frames_) return false;
-  acked_frames_ = ack.piece_frames;
+  if (ack.piece_frames > acked_frames_ + unacked_frames_.size()) return false;
+  for (; acked_frames_ < ack.piece_frames; ++acked_frames_, unacked_frames_.pop_front())
+    unacked_bytes_ -= unacked_frames_.front();
   return true;
 }
 
@@ -26,14 +27,17 @@ bool PieceSender::receive(const wire::Wanted& wanted) {
   return cursor_ != nullptr;
 }
 
-bool PieceSender::send(Brake& brake) {
-  if (frames_ - acked_frames_ >= kPieceFramesInFlight) return false;
+bool PieceSender::has_room() const {
+  return unacked_bytes_ < kFullFramesInFlight * context_->options.frame_bytes;
+}
 
+std::size_t PieceSender::send(std::size_t bytes, Brake& brake) {
   piece_.clear();
   const Dataset& dataset = context_->copy.stream().dataset;
   const std::uint64_t repeated = dataset.repeated_bytes();
-  const SnapshotCursor::Step step = cursor_->next(piece_, 2 * context_->options.step_bytes());
-  brake.handled(piece_.size(), dataset.repeated_bytes() - repeated);
+  const SnapshotCursor::Step step = cursor_->next(piece_, bytes);
+  const std::size_t size = piece_.size();
+  brake.handled(size, dataset.repeated_bytes() - repeated);
   pinned_ = step == SnapshotCursor::Step::kPinned;
   const bool done = step == SnapshotCursor::Step::kDone;
   using Ends = wire::Piece::Ends;
@@ -43,12 +47,13 @@ bool PieceSender::send(Brake& brake) {
     rest.remove_prefix(part.size());
     const Ends ends = !rest.empty() ? Ends::kNothing : done ? Ends::kSnapshot : Ends::kPiece;
     wire::send(context_->host, link_, wire::Piece{ends}, part);
-    ++frames_;
+    unacked_frames_.push_back(part.size());
   } while (!rest.empty());
+  unacked_bytes_ += size;
 
   if (done) cursor_.reset();
-  if (done || piece_.size() > context_->options.frame_bytes) std::string().swap(piece_);
-  return true;
+  if (done || size > context_->options.frame_bytes) std::string().swap(piece_);
+  return size;
 }
 
 }  // namespace quorate::replication

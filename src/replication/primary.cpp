@@ -10,7 +10,7 @@ namespace quorate::replication {
 namespace {
 
 constexpr std::uint64_t kSlowestBytesPerMicrosecond = 5;
-constexpr Duration kLongestHoldForRoom = 1s;
+constexpr Duration kAskBrakesEvery = 5ms;
 
 }  // namespace
 
@@ -62,6 +62,7 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
   if (slot && *slot != kLibrarySlot && !context_.view->slots.contains(*slot)) return Gate::kNotMine;
   if (outbound_ && outbound_->stops(slot)) return Gate::kWait;
   const Gate gate = admits(write, now);
+  if (write && gate == Gate::kOpen && context_.copy.end() > write_limit_) return Gate::kWait;
   const Withheld* withheld = context_.copy.stream().dataset.withheld();
   if (gate != Gate::kOpen || withheld == nullptr) return gate;
   if (slot ? withheld->restoring.contains(*slot) : !withheld->restoring.empty()) return Gate::kRestoring;
@@ -185,14 +186,15 @@ Instant Primary::hold_writes(Instant now) {
   shortage_ = copies_with(Room::kNone) >= context_.view->in_sync.size()      ? Shortage::kDisk
               : context_.short_of_memory || followers_.any_short_of_memory() ? Shortage::kMemory
                                                                              : Shortage::kNone;
-  Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
-  if (outbound_) until = std::max(until, outbound_->holds_writes_until(now));
+  write_limit_ = std::min(context_.copy.write_limit(now), followers_.write_limit(now));
+  if (outbound_) write_limit_ = std::min(write_limit_, outbound_->write_limit(now));
   for (const std::weak_ptr<Export>& weak : exports_) {
     if (const std::shared_ptr<Export> reader = weak.lock(); reader && !reader->finished())
-      until = std::max(until, reader->holds_writes_until(now));
+      write_limit_ = std::min(write_limit_, reader->write_limit(now));
   }
-  return copies_with(Room::kSoon) > 0 ? write_hold_.turn(kNever, now, kLongestHoldForRoom)
-                                      : write_hold_.turn(until, now);
+  braked_ = context_.copy.end() > write_limit_;
+  return std::min(write_hold_.turn(copies_with(Room::kSoon) > 0, now),
+                  braked_ ? now + kAskBrakesEvery : kNever);
 }
 
 bool Primary::has_lost_the_voters(Instant now) const {
@@ -222,7 +224,7 @@ void Primary::ask_voters(Instant now) {
 Instant Primary::move_slots(Instant now) {
   const View& view = *context_.view;
   if (!purge_due_ && !inbound_ && !view.outgoing) return kNever;
-  const bool may_write = admits(true, now) == Gate::kOpen;
+  const bool may_write = admits(true, now) == Gate::kOpen && !braked_;
   if (purge_due_ && may_write) {
     purge_due_ = false;
     const std::string drop =

@@ -69,6 +69,8 @@ class Primary {
   Rounds rounds_;
   Followers followers_;
   WriteHold write_hold_;
+  Offset write_limit_ = kNoWriteLimit;
+  bool braked_ = false;  // The last turn left no room. If it left any, a move goes on though clients took it.
   std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
   Shortage shortage_ = Shortage::kNone;
   bool was_below_min_copies_;

@@ -24,9 +24,7 @@ class Snapshotter {
 
   // Makes the next pieces of a walk, if they are due. Returns when to call again.
   Instant walk(Instant now);
-  Instant holds_writes_until(Instant now) {
-    return cursor_ ? brake_.holds_until(stream_.end(), now) : Instant();
-  }
+  Offset write_limit(Instant now) { return cursor_ ? brake_.write_limit(stream_.end(), now) : kNoWriteLimit; }
   // All pieces are made and every write in them is confirmed, so the snapshot holds nothing that may be cut.
   bool may_publish(Offset commit) const;
   void publish();

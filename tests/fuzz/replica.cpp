@@ -56,6 +56,7 @@ class Rig final : public Host {
   LinkId connect(const Address&) override { return kLink; }
   void send(LinkId, std::string_view head, std::string_view body) override { sent.append(head).append(body); }
   std::size_t unsent(LinkId) const override { return 0; }
+  Delivery delivery(LinkId) const override { return {now}; }
   void close(LinkId) override {}
   void report(Report) override {}
   void release(const Progress&) override {}

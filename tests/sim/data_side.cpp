@@ -151,6 +151,11 @@ std::size_t DataSide::unsent(LinkId link) const {
   return links_.at(link).socket->unsent();
 }
 
+replication::Delivery DataSide::delivery(LinkId link) const {
+  const Socket& socket = *links_.at(link).socket;
+  return {process_.clock_.now(), socket.queued(), socket.queued() - socket.undelivered()};
+}
+
 replication::PacketCounts DataSide::packets(LinkId link) const { return links_.at(link).socket->packets(); }
 
 void DataSide::close(LinkId link) {

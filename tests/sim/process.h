@@ -48,6 +48,7 @@ class DataSide final : private replication::Host {
   replication::LinkId connect(const Address& node) override;
   void send(replication::LinkId link, std::string_view head, std::string_view body) override;
   std::size_t unsent(replication::LinkId link) const override;
+  replication::Delivery delivery(replication::LinkId link) const override;
   replication::PacketCounts packets(replication::LinkId link) const override;
   void close(replication::LinkId link) override;
   void report(replication::Report report) override;

@@ -29,7 +29,12 @@ class Socket {
   void listen(Listener listener) { listener_ = std::move(listener); }
   void connect(NodeNumber to, std::function<Greeting()> greet);
 
-  void queue(std::string_view bytes) { unsent_ += bytes; }
+  void queue(std::string_view bytes) {
+    unsent_ += bytes;
+    queued_ += bytes.size();
+  }
+  std::uint64_t queued() const { return queued_; }  // Ever.
+  std::size_t undelivered() const { return unsent_.size() + in_kernel_.size(); }
   std::size_t unsent() const { return unsent_.size(); }
   replication::PacketCounts packets() const { return packets_; }
   // Hands queued bytes to the kernel, as far as the window allows.
@@ -57,6 +62,7 @@ class Socket {
   Listener listener_;
   Socket* peer_ = nullptr;
   std::function<bool()> answers_;
+  std::uint64_t queued_ = 0;
   std::string unsent_;
   std::string in_kernel_;
   std::string arrived_;

@@ -67,6 +67,7 @@ class Links::Link final : public net::Stream {
   const std::int64_t created_unix_ms = os::unix_micros() / 1000;
   Instant deadline = os::now() + kHandshakeTime;
   std::string early_output;  // Sent once the link is proven.
+  std::uint64_t bytes_out = 0;
 
  private:
   std::size_t on_input(std::string_view bytes) override {
@@ -233,6 +234,7 @@ void Links::send(LinkId id, std::string_view head, std::string_view body) {
   Link* const link = find(id);
   if (link == nullptr) return;
   stats_.link_bytes_out += head.size() + body.size();
+  link->bytes_out += head.size() + body.size();
   if (link->stage != Link::Stage::kProven) {
     link->early_output.append(head).append(body);
     return;
@@ -243,6 +245,13 @@ void Links::send(LinkId id, std::string_view head, std::string_view body) {
 std::size_t Links::unsent(LinkId id) const {
   const Link* const link = find(id);
   return link == nullptr ? 0 : link->unsent() + link->early_output.size();
+}
+
+replication::Delivery Links::delivery(LinkId id) const {
+  const Link* const link = find(id);
+  if (link == nullptr) return {os::now()};
+  const std::uint64_t on_the_way = link->undelivered() + link->early_output.size();
+  return {os::now(), link->bytes_out, link->bytes_out - std::min(link->bytes_out, on_the_way)};
 }
 
 std::vector<Links::Description> Links::describe() const {

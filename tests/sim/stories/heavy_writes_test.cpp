@@ -57,8 +57,7 @@ STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
   story.heal();
 }
 
-// A known issue: the brake lets go of work that is this slow.
-STORY(OpenBugs, ACopyOnAVeryNarrowLinkComesBack) {
+STORY(HeavyWrites, ACopyOnAVeryNarrowLinkComesBack) {
   Story story(with_wide_links(1));
   const NodeNumber away = story.candidate(0);
   Writers writers(story, 0);
@@ -67,8 +66,7 @@ STORY(OpenBugs, ACopyOnAVeryNarrowLinkComesBack) {
   ASSERT_EQ(story.copies(0).size(), 2);
   story.network.impair({story.primary(0)}, {away}, {.packets = kLinkPackets, .loss = 0, .least_delay = 40ms});
   story.start(away);
-  expect_failure(writers.write_until([&] { return story.copies(0).size() == 3; }, 5s),
-                 "the copy is admitted");
+  EXPECT_TRUE(writers.write_until([&] { return story.copies(0).size() == 3; }, 5s));
   story.heal();
 }
 

@@ -16,14 +16,14 @@ struct Outcome {
 // each.
 Outcome write_beside(std::uint64_t handled, std::uint64_t repeated = 0) {
   Brake brake(Options(), {});
-  WriteHold hold;
   Outcome outcome;
+  Offset limit = kNoWriteLimit;
   const Instant start = Instant() + 1s;
   for (Instant now = start, open_at = now; now < start + 10s; now += 1ms) {
-    if (!hold.holding()) outcome.written += kMegabyte, open_at = now;
+    if (Offset(outcome.written) <= limit) outcome.written += kMegabyte, open_at = now;
     outcome.longest_hold = std::max(outcome.longest_hold, now - open_at);
     brake.handled(handled, repeated);
-    hold.turn(brake.holds_until(Offset(outcome.written), now), now);
+    limit = brake.write_limit(Offset(outcome.written), now);
   }
   return outcome;
 }
@@ -44,11 +44,17 @@ TEST(Brake, RepeatedNamesMakeNoRoomForTheStream) {
   EXPECT_LT(outcome.written, 500 * kMegabyte + Options().backlog_bytes / 4);
 }
 
-TEST(Brake, NoWriteWaitsForLong) { EXPECT_EQ(write_beside(10'000).longest_hold, Brake::kLongestHold); }
+TEST(Brake, WorkOnASlowLinkGainsOnTheStream) {
+  const Outcome outcome = write_beside(kMegabyte / 100);
+  EXPECT_LT(outcome.written, 52 * kMegabyte + Options().backlog_bytes / 8);
+  EXPECT_LE(outcome.longest_hold, 200ms);
+}
 
-// What gets through between two holds is already more than it handles.
+TEST(Brake, NoWriteWaitsForLong) { EXPECT_LE(write_beside(2'000).longest_hold, Brake::kLongestHold); }
+
+// The one write that passes after each hold is already more than it handles.
 TEST(Brake, ItLetsGoOfWorkThatIsOutrunAllTheSame) {
-  EXPECT_GT(write_beside(10'000).written, 7'000 * kMegabyte);
+  EXPECT_GT(write_beside(2'000).written, 6'900 * kMegabyte);
 }
 
 TEST(Brake, WorkThatHasStalledHoldsNoWrite) { EXPECT_EQ(write_beside(0).longest_hold, 0ms); }
