@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/testing.h"
 
 namespace quorate::gateway {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kLongestBackoff = 250ms;
 constexpr Duration kKeepUnused = 60s;  // A profile with no client, and an idle private link.
 constexpr Duration kKeepUnwanted = 1s;
+constexpr Duration kWriteIsHeldAfter = 20ms;
+constexpr Duration kKeepBypass = 10s;
 constexpr std::size_t kPrivateShares = 16;
 constexpr std::size_t kSharesPastLimit = 4;
 
@@ -85,8 +88,25 @@ NodeLinks& LinkPool::want(Profile& profile, const Address& node, Instant now) {
 
 DataLink* LinkPool::shared_link(Profile& profile, NodeLinks& links, Instant now) {
   if (links.shared != nullptr) return links.shared->greeted ? links.shared : nullptr;
-  if (links.backoff.allows(now)) dial(profile, links, true);
+  if (links.backoff.allows(now)) links.shared = &dial(profile, links, true);
   return nullptr;
+}
+
+DataLink* LinkPool::quickest_link(Profile& profile, NodeLinks& links, bool plain_read, Instant now) {
+  look_for_held_writes(profile, links, now);
+  if (!plain_read || links.bypass == nullptr || !links.bypass->greeted ||
+      now > links.writes_held_at + kKeepBypass) [[likely]]
+    return shared_link(profile, links, now);
+  QUORATE_PROBE("a read passes a gateway's held writes");
+  return links.bypass;
+}
+
+void LinkPool::look_for_held_writes(Profile& profile, NodeLinks& links, Instant now) {
+  if (links.shared == nullptr || links.shared->in_flight.empty()) return;
+  const Request& oldest = *links.shared->in_flight.front();
+  if (now < oldest.last_send.at + kWriteIsHeldAfter || !oldest.goes_as_write()) return;
+  links.writes_held_at = now;
+  if (links.bypass == nullptr && links.backoff.allows(now)) links.bypass = &dial(profile, links, true);
 }
 
 DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, std::uint64_t& dialled, Instant now) {
@@ -130,7 +150,8 @@ bool LinkPool::may_pass_limit(const Profile& profile) const {
   std::size_t held = 0;
   for (const Profile& each : profiles_) {
     if (each.login->name() != profile.login->name()) continue;
-    for (const auto& [node, links] : each.nodes) held += links.count - (links.shared != nullptr ? 1 : 0);
+    for (const auto& [node, links] : each.nodes)
+      held += links.count - (links.shared != nullptr ? 1 : 0) - (links.bypass != nullptr ? 1 : 0);
   }
   return held < share;
 }
@@ -152,17 +173,16 @@ void LinkPool::end_watch(Origin& origin) {
   give_back(*link, true, dialler_.host.now());
 }
 
-void LinkPool::dial(Profile& profile, NodeLinks& links, bool shared) {
+DataLink& LinkPool::dial(Profile& profile, NodeLinks& links, bool shared) {
   DataLink& link =
       *links_.emplace_back(std::make_unique<DataLink>(*this, profile, links, links.node, shared));
   link.place = std::prev(links_.end());
   ++links.count;
-  if (shared) {
-    links.shared = &link;
-  } else {
+  if (!shared) {
     ++links.dialling;
     ++private_links_;
   }
+  return link;
 }
 
 void LinkPool::fail_dial(DataLink& link, std::string_view why, bool denied) {
@@ -183,7 +203,7 @@ void LinkPool::remove(DataLink& link) {
   NodeLinks& links = link.links;
   --links.count;
   if (link.shared) {
-    links.shared = nullptr;
+    (&link == links.bypass ? links.bypass : links.shared) = nullptr;
   } else {
     --private_links_;
     link.greeted ? void(std::erase(links.idle, &link)) : void(--links.dialling);
@@ -218,11 +238,13 @@ void LinkPool::tend(Instant now) {
       fail_dial(link, "it does not answer", false);
       remove(link);
     } else if (link.greeted && link.in_flight.empty() && link.borrower == nullptr) {
-      const bool unused = !link.shared && now > link.busy_since + kKeepUnused;
+      const bool unused = &link == link.links.bypass ? now > link.links.writes_held_at + kKeepBypass
+                                                     : !link.shared && now > link.busy_since + kKeepUnused;
       if (unused || now > link.links.wanted_at + kKeepUnwanted) remove(link);
     }
   }
   for (Profile& profile : profiles_) {
+    for (auto& [node, links] : profile.nodes) look_for_held_writes(profile, links, now);
     std::erase_if(profile.nodes, [&](const auto& entry) {
       const NodeLinks& links = entry.second;
       if (links.count > 0 || now <= links.wanted_at + kKeepUnwanted) return false;

@@ -56,6 +56,8 @@ class DataLink final : public Link {
 struct NodeLinks {
   Address node;
   DataLink* shared = nullptr;
+  DataLink* bypass = nullptr;  // A second shared one, for reads, while the node has lately held up writes.
+  Instant writes_held_at = Instant::min();
   std::vector<DataLink*> idle;  // Private ones that are ready.
   std::size_t dialling = 0;     // Private ones that are not.
   std::size_t count = 0;
@@ -112,6 +114,8 @@ class LinkPool {
   // Each gives a link that is ready, or else dials if it may and gives null. `dialled` is the caller's memory
   // of having asked.
   DataLink* shared_link(Profile& profile, NodeLinks& links, Instant now);
+  // The same for a shared link on which a request that is `plain_read` passes writes that the node holds up.
+  DataLink* quickest_link(Profile& profile, NodeLinks& links, bool plain_read, Instant now);
   DataLink* borrow(Profile& profile, NodeLinks& links, std::uint64_t& dialled, Instant now);
   // With `watching`, the node is first told to forget the link's watches.
   void give_back(DataLink& link, bool watching, Instant now);
@@ -133,7 +137,8 @@ class LinkPool {
   NodeLinks& find_route(Profile& profile, ShardIndex shard);
   bool make_room();
   bool may_pass_limit(const Profile& profile) const;
-  void dial(Profile& profile, NodeLinks& links, bool shared);
+  void look_for_held_writes(Profile& profile, NodeLinks& links, Instant now);
+  DataLink& dial(Profile& profile, NodeLinks& links, bool shared);
   void fail_dial(DataLink& link, std::string_view why, bool denied);
   void remove(DataLink& link);
 

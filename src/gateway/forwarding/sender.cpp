@@ -26,6 +26,13 @@ bool is_backlogged(const DataLink& link, const Request& request, Instant now) {
   return behind > kLongestQueue && link.is_served(now) && !request.last_send.happened;
 }
 
+// Only its chain orders it (N7), so as the first of that it may take any link.
+bool is_plain_read(const Request& request) {
+  const Command& command = request.command();
+  return !request.goes_as_write() && command.slot != kNoSlot && command.is_ordered() && !command.hasty &&
+         !command.publishes && command.route == Command::kNoRoute;
+}
+
 // The next request of a chain has waited for the same trouble, unless it may pass where this one could not.
 void pass_on_trouble(const Request& refused) {
   Request* const next = refused.later;
@@ -194,7 +201,7 @@ bool Sender::try_to_follow(Request& request, ShardIndex shard, Instant now) {
   const Origin& origin = *request.origin;
   const Command::Carrier carrier = request.command().carrier;
   if (carrier == kShared || request.is_cancelling())
-    return parts_.pool.shared_link(*origin.profile, links, now);
+    return parts_.pool.quickest_link(*origin.profile, links, is_plain_read(request), now);
   if (DataLink* const watch = origin.borrowed.watch;
       watch != nullptr && (carrier == kWatch || carrier == kWatched)) {
     if (&watch->links == &links) return watch;
