@@ -14,6 +14,8 @@ namespace {
 
 // Entries whose cache misses overlap.
 constexpr std::size_t kGroup = 32;
+constexpr std::size_t kRunsAhead = 16;
+constexpr std::size_t kBytesAhead = 4096;
 constexpr std::size_t kCloneStep = 64 << 10;
 
 bool has_type(const Handle& handle, Type type) {
@@ -38,6 +40,17 @@ bool apply_put(Store& store, Handle& handle, EffectCode code, ByteReader& in) {
   if (code == kPutHash) return put_hash(store, handle, value, deadline);
   put_string(store, handle, value, deadline);
   return true;
+}
+
+bool apply_table_effect(Store& store, Slot slot, EffectCode code, ByteReader& in) {
+  return code == kChangeMessages ? apply_message_effect(store.ledger(), slot, in)
+                                 : apply_session_effect(store.sessions(), slot, code, in);
+}
+
+TableEffect take_table_effect(Slot slot, EffectCode code, ByteReader& in) {
+  const std::string_view rest = ByteReader(in).rest();
+  code == kChangeMessages ? void(in.string()) : skip_session_effect(code, in);
+  return {slot, code, rest.substr(0, rest.size() - in.left())};
 }
 
 bool apply_effect(Store& store, Handle& handle, EffectCode code, ByteReader& in) {
@@ -67,12 +80,10 @@ bool apply_effect(Store& store, Handle& handle, EffectCode code, ByteReader& in)
       store.drop(handle.slot);
       handle = store.locate(handle.slot, handle.key);
       return true;
-    case kChangeMessages:
-      return apply_message_effect(store.ledger(), handle.slot, in);
     default:
       break;
   }
-  if (is_session_effect(code)) return apply_session_effect(store.sessions(), handle.slot, code, in);
+  if (!concerns_a_key(code)) return apply_table_effect(store, handle.slot, code, in);
   const Type type = type_of(code);
   if (handle.item != nullptr && !has_type(handle, type)) store.erase(handle);
   if (type == Type::kHash) return apply_hash_effect(store, handle, code, in);
@@ -90,10 +101,15 @@ struct Opened {
   EffectCode code = 0;
 };
 
-bool apply_entry(Store& store, Opened& entry) {
+bool apply_entry(Store& store, Opened& entry, std::vector<TableEffect>* left_out) {
   ByteReader& in = entry.in;
   Handle handle = store.locate(entry.slot, entry.key, entry.hash);
-  for (EffectCode code = entry.code; in.ok() && apply_effect(store, handle, code, in);) {
+  for (EffectCode code = entry.code; in.ok();) {
+    if (left_out != nullptr && !concerns_a_key(code)) {
+      left_out->push_back(take_table_effect(entry.slot, code, in));
+    } else if (!apply_effect(store, handle, code, in)) {
+      return false;
+    }
     if (in.left() == 0) return in.ok();
     code = in.fixed<EffectCode>();
     if ((code & kSameKey) == 0) handle = store.locate(entry.slot, in.string());
@@ -113,14 +129,23 @@ void add_members(Prefetcher& prefetcher, const Opened& entry) {
   }
 }
 
-}  // namespace
-
-bool apply_entries(Store& store, std::string_view entries) {
+bool apply_runs(Store& store, std::span<const std::string_view> runs, std::vector<TableEffect>* left_out) {
+  std::string_view entries;
+  const auto more = [&] {
+    for (; entries.empty() && !runs.empty(); runs = runs.subspan(1)) {
+      entries = runs.front();
+      if (runs.size() > kRunsAhead) prefetch_bytes(runs[kRunsAhead].data(), 128);
+    }
+    // Another thread wrote a lane's entries, so they are in no cache of this one.
+    if (left_out != nullptr && entries.size() > kBytesAhead)
+      prefetch_bytes(entries.data() + kBytesAhead, 256);
+    return !entries.empty();
+  };
   std::array<Opened, kGroup> group;
   Prefetcher prefetcher(store);
-  while (!entries.empty()) {
+  while (more()) {
     std::size_t count = 0;
-    while (count < kGroup && !entries.empty()) {
+    while (count < kGroup && more()) {
       const std::optional<Entry> entry = take_entry(entries);
       if (!entry || entry->slot > kLibrarySlot) return false;
       if (entry->effects.empty()) continue;
@@ -134,11 +159,26 @@ bool apply_entries(Store& store, std::string_view entries) {
     }
     prefetcher.run();
     for (std::size_t i = 0; i < count; ++i) {
-      if (!apply_entry(store, group[i])) return false;
+      if (!apply_entry(store, group[i], left_out)) return false;
     }
     store.free_in_pace();
   }
   return true;
+}
+
+}  // namespace
+
+bool apply_entries(Store& store, std::string_view entries) {
+  return apply_runs(store, {&entries, 1}, nullptr);
+}
+
+bool apply_to_keys(Store& store, std::span<const std::string_view> runs, std::vector<TableEffect>& left_out) {
+  return apply_runs(store, runs, &left_out);
+}
+
+bool apply_to_table(Store& store, const TableEffect& effect) {
+  ByteReader in(effect.operands);
+  return apply_table_effect(store, effect.slot, effect.code, in);
 }
 
 // An effect is tried on an empty store, to learn where its operands end. One on a string is only read,

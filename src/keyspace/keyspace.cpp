@@ -5,6 +5,7 @@
 #include "keyspace/apply.h"
 #include "keyspace/dirty_keys.h"
 #include "keyspace/hash/hashes.h"
+#include "keyspace/lanes.h"
 #include "keyspace/library.h"
 #include "keyspace/message_effects.h"
 #include "keyspace/snapshot.h"
@@ -18,6 +19,8 @@ constexpr std::size_t kKeptBufferSize = 1 << 20;
 // A scan's cursor is its slot, with the cursor of that slot's table above it.
 constexpr int kSlotBits = std::bit_width(kSlotCount - 1U);
 constexpr int kRandomTries = 16;
+// Lanes cannot reuse the memory of earlier data, so with more of that a load would hold both.
+constexpr std::size_t kMaxHeapBesideLanes = 64 << 20;
 
 std::optional<Slot> first_from(const SlotSet& slots, unsigned slot) {
   const auto range = std::ranges::lower_bound(slots.ranges(), slot, {}, &SlotRange::last);
@@ -45,6 +48,8 @@ Digest digest_of(Slot slot, const Item& item) {
 }  // namespace
 
 Keyspace::Keyspace(std::uint64_t seed) : random_(seed) {}
+
+Keyspace::~Keyspace() = default;
 
 bool Keyspace::free_in_pace() {
   store_.free_in_pace();
@@ -229,12 +234,37 @@ std::uint64_t Keyspace::digest() const {
 }
 
 bool Keyspace::apply(std::string_view entries) {
+  if (lanes_) return lanes_->apply(entries);
   const bool applied = apply_entries(store_, entries);
-  if (const std::string_view value = holds_value(store_); value != holds_.value()) holds_ = Holds(value);
+  read_holds();
   return applied;
 }
 
+void Keyspace::read_holds() {
+  if (const std::string_view value = holds_value(store_); value != holds_.value()) holds_ = Holds(value);
+}
+
+// Up to release 0.2.1 a snapshot went slot after slot. An eighth of one spans several.
+void Keyspace::begin_load(std::uint64_t stored_bytes) {
+  if (!lanes_ && std::max(heap.resident_bytes(), used_bytes()) <= kMaxHeapBesideLanes)
+    lanes_ = std::make_unique<Lanes>(store_, Lanes::Options{.look_ahead = stored_bytes / 8});
+}
+
+bool Keyspace::load_has_room() { return !lanes_ || lanes_->has_room(); }
+
+bool Keyspace::await_load_room() { return !lanes_ || lanes_->await_room(); }
+
+bool Keyspace::await_load() { return !lanes_ || lanes_->await_all(); }
+
+bool Keyspace::end_load() {
+  const bool sound = !lanes_ || lanes_->finish();
+  lanes_.reset();
+  read_holds();
+  return sound;
+}
+
 void Keyspace::clear() {
+  lanes_.reset();
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
   store_.sessions().clear();
   store_.ledger().clear();
@@ -243,6 +273,11 @@ void Keyspace::clear() {
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {
   return open_snapshot(store_, slots);
+}
+
+std::unique_ptr<replication::SnapshotCursor> Keyspace::interleaved_snapshot() {
+  constexpr std::size_t kSlotsByTurns = 32;
+  return open_snapshot(store_, SlotSet::all(), kSlotsByTurns);
 }
 
 bool Keyspace::repeats_names(std::string_view piece) const { return keyspace::repeats_names(piece); }

@@ -24,10 +24,13 @@
 
 namespace quorate::keyspace {
 
+class Lanes;
+
 class Keyspace final : public replication::Dataset {
  public:
   // The seed drives random picks, such as RANDOMKEY's.
   explicit Keyspace(std::uint64_t seed = 1);
+  ~Keyspace() override;
 
   // Entries.
 
@@ -160,7 +163,13 @@ class Keyspace final : public replication::Dataset {
   const Holds& holds() const { return holds_; }
 
   bool apply(std::string_view entries) override;
+  void begin_load(std::uint64_t stored_bytes) override;
+  bool load_has_room() override;
+  bool await_load_room() override;
+  bool await_load() override;
+  bool end_load() override;
   void clear() override;
+  std::unique_ptr<replication::SnapshotCursor> interleaved_snapshot() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
   std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
@@ -179,6 +188,7 @@ class Keyspace final : public replication::Dataset {
   static constexpr std::size_t kFreeStep = 512;
 
   void forget_recorded();
+  void read_holds();
   std::string_view close_entries();
   // Deletes the key if it is due, or else up to `limit` of its parts that are.
   void expire(Handle& handle, std::size_t limit);
@@ -204,6 +214,7 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t evicted_keys_ = 0;
   bool prompt_expiry_ = false;
   KeyList written_;
+  std::unique_ptr<Lanes> lanes_;  // During a load.
 };
 
 }  // namespace quorate::keyspace

@@ -30,26 +30,44 @@ void record_forgetting(EntryWriter& out, Slot slot, SessionId id, Stamp stamp) {
   operands.fixed(stamp);
 }
 
+struct SessionEffect {
+  SessionEffect(EffectCode code, ByteReader& in) {
+    if (code == kDropReplies) return;
+    id = in.fixed<SessionId>();
+    if (code == kStoreReply) floor = in.varint();
+    stamp = in.fixed<Stamp>();
+    if (code == kForgetSession) return;
+    sequence = in.varint();
+    stray = in.varint() != 0;
+    bytes = in.string();
+  }
+
+  SessionId id{};
+  Sequence floor = 0;
+  Stamp stamp = 0;
+  Sequence sequence = 0;
+  bool stray = false;
+  std::string_view bytes;
+};
+
 }  // namespace
 
 bool apply_session_effect(SessionTable& table, Slot slot, EffectCode code, ByteReader& in) {
+  const auto [id, floor, stamp, sequence, stray, bytes] = SessionEffect(code, in);
+  if (!in.ok()) return false;
   if (code == kDropReplies) {
     table.drop_slot(slot);
-    return true;
+  } else if (code == kForgetSession) {
+    table.forget(id, stamp);
+  } else if (sequence == kOwnerSequence) {
+    table.store(id, floor, stamp, {}, bytes);
+  } else {
+    table.store(id, floor, stamp, {sequence, slot, stray, std::string(bytes)});
   }
-  const auto id = in.fixed<SessionId>();
-  const Sequence floor = code == kStoreReply ? in.varint() : 0;
-  const auto stamp = in.fixed<Stamp>();
-  if (code == kForgetSession) {
-    if (in.ok()) table.forget(id, stamp);
-    return in.ok();
-  }
-  StoredReply reply{in.varint(), slot, in.varint() != 0, std::string(in.string())};
-  if (!in.ok()) return false;
-  reply.sequence == kOwnerSequence ? table.store(id, floor, stamp, {}, reply.bytes)
-                                   : table.store(id, floor, stamp, std::move(reply));
   return true;
 }
+
+void skip_session_effect(EffectCode code, ByteReader& in) { SessionEffect(code, in); }
 
 void store_reply(SessionTable& table, EntryWriter& out, const Tag& tag, Slot slot, std::string_view reply,
                  std::string_view user) {

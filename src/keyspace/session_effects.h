@@ -12,6 +12,7 @@ inline constexpr EffectCode kDropReplies = 0x72;    // Those of the entry's slot
 
 constexpr bool is_session_effect(EffectCode code) { return code >= kStoreReply && code <= kDropReplies; }
 bool apply_session_effect(sessions::SessionTable& table, Slot slot, EffectCode code, ByteReader& in);
+void skip_session_effect(EffectCode code, ByteReader& in);
 
 // Each of these changes the table, and records that.
 void store_reply(sessions::SessionTable& table, EntryWriter& out, const sessions::Tag& tag, Slot slot,

@@ -1,5 +1,6 @@
 #include "keyspace/snapshot.h"
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <utility>
@@ -30,7 +31,8 @@ std::string stage_for(Slot slot) {
 // one step.
 class Cursor final : public replication::SnapshotCursor, Store::Observer {
  public:
-  Cursor(Store& store, SlotSet slots) : store_(store), slots_(std::move(slots)) {
+  Cursor(Store& store, SlotSet slots, std::size_t width)
+      : store_(store), slots_(std::move(slots)), width_(width) {
     remaining_.push_back(kLibrarySlot);
     slots_.for_each([&](Slot slot) { remaining_.push_back(slot); });
     store_.add_observer(this);
@@ -54,6 +56,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
       for (const auto& [slot, stage] : std::exchange(abandoned_, {})) out.add(slot, stage, kDeleteKey);
       const bool more = fill(out, piece.size() + budget);
       out.close();
+      take_turns();
       if (more) return Step::kMore;
       describe_rest(budget);
     } else {
@@ -76,6 +79,22 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     std::string stage;         // Where the reader builds the value, if not under its key.
   };
 
+  // A slot that the scan has begun.
+  struct Scan {
+    Slot slot;
+    std::uint64_t cursor = 0;
+    KeySet owed_after;  // Keys that it may not bring, or not again.
+  };
+
+  // The next piece goes to a further slot, or else to the one that has waited longest.
+  void take_turns() {
+    if (scans_.size() < width_ && !remaining_.empty()) {
+      begins_slot_ = true;
+    } else if (!scans_.empty()) {
+      std::ranges::rotate(scans_, scans_.begin() + 1);
+    }
+  }
+
   // False if only the last rank is left.
   bool fill(EntryWriter& out, std::size_t end) {
     while (out.size() < end) {
@@ -84,7 +103,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
         if (walking_.walk != nullptr) break;
       } else if (!owed_[kFound].empty() || !owed_[kCopy].empty()) {
         start_owed(out, owed_[kFound].empty() ? kCopy : kFound);
-      } else if (!remaining_.empty()) {
+      } else if (scanning()) {
         scan(out, end);
       } else if (!std::exchange(retried_, true)) {
         owed_[kFound].swap(owed_[kLast]);
@@ -105,6 +124,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     }
   }
 
+  bool scanning() const { return !scans_.empty() || !remaining_.empty(); }
   bool is_walking(const Key& key) const { return walking_.walk != nullptr && walking_.key == key; }
 
   void start_owed(EntryWriter& out, Rank rank) {
@@ -164,15 +184,20 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
                                            : start(out, slot, *item, kFound);
       }
     };
-    while (!remaining_.empty() && owed.empty() && out.size() + (found_.size() - taken) * kUsualItem < end) {
-      const Slot slot = remaining_.front();
-      cursor_ = store_.slot(slot).table.scan(cursor_, [&](const Item* item) {
-        prefetch(reinterpret_cast<const char*>(item) + 64);
-        found_.emplace_back(slot, item);
-      });
-      if (cursor_ == 0) {
+    while (scanning() && owed.empty() && out.size() + (found_.size() - taken) * kUsualItem < end) {
+      if (std::exchange(begins_slot_, false) && !remaining_.empty()) {
+        scans_.push_back({remaining_.front()});
         remaining_.pop_front();
-        owed.merge(after_scan_);
+      }
+      Scan& current = scans_.back();
+      current.cursor = store_.slot(current.slot).table.scan(current.cursor, [&](const Item* item) {
+        prefetch(reinterpret_cast<const char*>(item) + 64);
+        found_.emplace_back(current.slot, item);
+      });
+      if (current.cursor == 0) {
+        owed.merge(current.owed_after);
+        scans_.pop_back();
+        begins_slot_ = true;
       }
       take_all_but(kAhead);
     }
@@ -184,7 +209,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     if (slot != kLibrarySlot && !slots_.contains(slot)) return false;
     if (remaining_.empty()) return true;
     const Slot next = remaining_.front();
-    return slot == next ? cursor_ != 0 : next != kLibrarySlot && (slot == kLibrarySlot || slot < next);
+    return next != kLibrarySlot && (slot == kLibrarySlot || slot < next);
   }
 
   std::optional<Rank> rank_of(const Key& key) const {
@@ -223,8 +248,8 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     if (moved) forget(from);
     if (moved && is_walking(from)) {
       walking_.key = to;
-    } else if (!remaining_.empty() && slot == remaining_.front()) {
-      after_scan_.insert(to);
+    } else if (const auto scan = std::ranges::find(scans_, slot, &Scan::slot); scan != scans_.end()) {
+      scan->owed_after.insert(to);
     } else if (rank) {
       owed_[moved ? *rank : *rank == kFound ? kCopy : kLast].insert(to);
     }
@@ -232,10 +257,11 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
 
   Store& store_;
   const SlotSet slots_;
-  std::deque<Slot> remaining_;
-  std::uint64_t cursor_ = 0;         // In the first remaining slot.
+  const std::size_t width_ = 1;
+  std::deque<Slot> remaining_;  // Not begun.
+  std::vector<Scan> scans_;     // It is the last one's turn.
+  bool begins_slot_ = true;
   std::array<KeySet, kRanks> owed_;  // Keys that the scan will not bring, or not again.
-  KeySet after_scan_;                // The same, in the slot that it is scanning.
   bool retried_ = false;             // The last rank has had one try in small steps.
   Walking walking_;
   std::vector<Key> abandoned_;  // Stages that the reader has yet to be told to delete.
@@ -278,8 +304,9 @@ bool repeats_names(std::string_view piece) {
   return bytes > negligible;
 }
 
-std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots) {
-  return std::make_unique<Cursor>(store, slots);
+std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots,
+                                                           std::size_t width) {
+  return std::make_unique<Cursor>(store, slots, width);
 }
 
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, KeySet keys) {

@@ -16,8 +16,10 @@ void describe(const Item& item, Recorder out);
 // As Dataset::repeats_names. Streams and packed hashes share names.
 bool repeats_names(std::string_view piece);
 
-// The cursor covers the library slot too, and must not outlive the store.
-std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots);
+// The cursor covers the library slot too, and must not outlive the store. It scans `width` slots by turns, a
+// piece of each.
+std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots,
+                                                           std::size_t width = 1);
 // One that covers only these keys, and the gateways' sessions.
 using KeySet = std::set<std::pair<Slot, std::string>>;
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, KeySet keys);

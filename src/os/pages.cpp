@@ -21,6 +21,8 @@ namespace {
 constexpr std::size_t kMaxAhead = 32;
 constexpr Duration kKeepAheadFor = 500ms;
 
+thread_local bool touches_own_pages = false;
+
 // Null if the kernel refuses.
 char* map_run(int advice) {
   void* const mapped =
@@ -110,7 +112,9 @@ void* take_small_pages() {
   return run != nullptr ? run : throw std::bad_alloc();
 }
 
-void* take_huge_page() { return Supplier::instance().take(); }
+void* take_huge_page() { return touches_own_pages ? map_run(MADV_HUGEPAGE) : Supplier::instance().take(); }
+
+void touch_own_huge_pages() { touches_own_pages = true; }
 
 void give_back_pages(void* run) { Supplier::instance().give_back(run); }
 

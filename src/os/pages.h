@@ -14,7 +14,9 @@ void* take_small_pages();
 // A huge page spares the processor most of its address translation. But the first touch of one can take many
 // milliseconds, so another thread does that, from the first call on. Null if it has none ready.
 void* take_huge_page();
-// That thread unmaps it.
+// For a thread that serves no client: from now on it always gets a huge page, which it touches itself.
+void touch_own_huge_pages();
+// The other thread unmaps it.
 void give_back_pages(void* run);
 
 // Frees a page-aligned part of a run. It stays mapped, and the run consists of small pages from then on.

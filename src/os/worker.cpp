@@ -2,13 +2,17 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <tuple>
 #include <utility>
 
 #include "os/clock.h"
 
 namespace quorate::os {
+
+void give_way_to_other_threads() { std::ignore = ::nice(5); }
 
 void Worker::start(const char* name, std::function<Instant()> step) {
   // A thread inherits its maker's mask, and a signal is meant for the thread that reads signals.

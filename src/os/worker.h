@@ -11,6 +11,9 @@
 
 namespace quorate::os {
 
+// Lowers this thread's priority for good, so that it delays those that serve clients less.
+void give_way_to_other_threads();
+
 // A thread that calls a step function when it is woken, and at the time that the last step returned.
 class Worker {
  public:

@@ -10,6 +10,7 @@ namespace quorate::replication {
 namespace {
 
 constexpr Duration kRetrySnapshotAfter = 2s;
+constexpr Duration kPollLoadEvery = 1ms;
 constexpr Duration kLogCommitAfter = 50ms;
 // Finding the keys in a tail holds up the data thread for as long as applying it did.
 constexpr std::uint64_t kLongestRepairedTail = 64 << 20;
@@ -60,7 +61,7 @@ Instant Copy::turn(Instant now, bool contested) {
   }
   if (snapshot_due(now)) begin_snapshot(true);
   compaction_.judge_room(!snapshotter_.idle(), now);
-  const Instant next = snapshotter_.walk(now);
+  const Instant next = stream_.dataset.load_has_room() ? snapshotter_.walk(now) : now + kPollLoadEvery;
   publish_snapshot(contested);
   return now < snapshot_after_ ? std::min(next, snapshot_after_) : next;
 }
@@ -219,6 +220,7 @@ void Copy::discard(CopyId id, bool free_disk) {
 
 void Copy::begin_rebuild(CopyId id, ShardId shard, const History& history, Offset from) {
   discard(id, false);
+  stream_.dataset.begin_load(0);
   ++counters_.rebuilds;
   stream_.backlog.restart(from);
   stream_.applied = logged_ = from;

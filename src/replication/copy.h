@@ -73,6 +73,8 @@ class Copy {
   const DirtyKeys* dirty_keys() const { return dirty_keys_.get(); }
   // Applies the stream through `stamp`, which it must not have passed, and then the piece.
   bool add_piece(std::string_view entries, Offset stamp);
+  bool takes_pieces() const { return disk_.snapshot_has_room() && stream_.dataset.load_has_room(); }
+  // Call Dataset::end_load first.
   void end_rebuild();
 
   // ---- The stream ----

@@ -69,10 +69,26 @@ class Dataset {
   // malformed.
   // An entry may have no effects.
   virtual bool apply(std::string_view entries) = 0;
+
+  // A load fills an empty dataset, which nothing may read until end_load() or clear(). Meanwhile apply() may
+  // leave its work to other threads, and so tell of a malformed entry only later. `stored_bytes` is the size
+  // of the snapshot, if a disk holds it.
+  virtual void begin_load(std::uint64_t /*stored_bytes*/) {}
+  // False while those threads have enough to do.
+  virtual bool load_has_room() { return true; }
+  // Each waits up to a few milliseconds, and says whether there is room, or all is applied.
+  virtual bool await_load_room() { return true; }
+  virtual bool await_load() { return true; }
+  // Waits until all is applied. False if an entry was malformed.
+  virtual bool end_load() { return true; }
+
   // Forgets everything, the library slot included, without a long pause.
   virtual void clear() = 0;
   // A cursor over `slots` and the library slot.
   virtual std::unique_ptr<SnapshotCursor> snapshot(const SlotSet& slots) = 0;
+  // A cursor over everything, which takes several slots by turns, so that all the threads of a load have
+  // work.
+  virtual std::unique_ptr<SnapshotCursor> interleaved_snapshot() { return snapshot(SlotSet::all()); }
   // Deletes all that these entries, which it has applied, may have changed. Null, with nothing deleted, if
   // that takes in whole slots.
   virtual std::unique_ptr<DirtyKeys> forget(std::string_view entries) = 0;

@@ -16,11 +16,16 @@ constexpr std::size_t kMaxLogProofs = 16;
 
 Loader::Loader(const Options& options, Stream& stream, Disk& disk)
     : stream_(stream), disk_(disk), step_bytes_(4 * options.frame_bytes) {
+  read_start();
+  stream_.dataset.begin_load(disk_.snapshot_bytes());
+}
+
+void Loader::read_start() {
   const std::optional<std::string_view> first = disk_.load_piece();
   if (!first) return;
   std::optional<log::SnapshotStart> start = from_stored<log::SnapshotStart>(*first);
   if (!start) {
-    damaged_ = true;
+    progress_ = Progress::kDamaged;
     return;
   }
   identity_ = std::move(start->identity);
@@ -29,15 +34,17 @@ Loader::Loader(const Options& options, Stream& stream, Disk& disk)
   stream_.history = std::move(start->history);
   stream_.commit = start->commit;
   stream_.backlog.append(start->buffered);
-  damaged_ = !fetch_piece();
+  if (!fetch_piece()) progress_ = Progress::kDamaged;
 }
 
 std::optional<Loader::Result> Loader::step() {
   const std::uint64_t work = stream_.dataset.hidden_work();
-  for (std::size_t bytes = 0; bytes + stream_.dataset.hidden_work() - work < step_bytes_;) {
-    const Progress progress = damaged_ ? Progress::kDamaged : advance(bytes);
-    if (progress != Progress::kMore) return finish(progress);
-  }
+  if (progress_ == Progress::kMore && !stream_.dataset.await_load_room()) return std::nullopt;
+  for (std::size_t bytes = 0;
+       progress_ == Progress::kMore && bytes + stream_.dataset.hidden_work() - work < step_bytes_;)
+    progress_ = advance(bytes);
+  if (progress_ != Progress::kMore && stream_.dataset.await_load())
+    return finish(stream_.dataset.end_load() ? progress_ : Progress::kDamaged);
   stream_.trim(stream_.end());
   return std::nullopt;
 }

@@ -25,6 +25,7 @@ class Loader {
  private:
   enum class Progress { kMore, kEnded, kDamaged };
 
+  void read_start();
   Progress advance(std::size_t& bytes);
   bool fetch_piece();
   Progress replay(const log::Record& record);
@@ -33,7 +34,7 @@ class Loader {
   Stream& stream_;
   Disk& disk_;
   std::size_t step_bytes_;
-  bool damaged_ = false;
+  Progress progress_ = Progress::kMore;
   log::Identity identity_;
   bool stopped_ = false;
   Offset in_snapshot_;

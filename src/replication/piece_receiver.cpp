@@ -45,6 +45,7 @@ bool PieceReceiver::add_next(bool output_is_queued) {
   queue_.pop_front();
   if (piece.stamp < copy.end()) QUORATE_PROBE("stream_overtook_a_piece");
   if (!copy.add_piece(piece.entries, piece.stamp)) return false;
+  if (piece.last && !copy.stream().dataset.end_load()) return false;
   added_frames_ = piece.frames;
   // From its first piece on, the primary's cursor sees to the keys that turn dirty.
   if (asked_ && !covered_.has_value())
@@ -60,7 +61,7 @@ void PieceReceiver::end_pieces() {
 }
 
 void PieceReceiver::describe(wire::Ack& ack) const {
-  if (context_->copy.disk().snapshot_has_room()) ack.piece_frames = added_frames_;
+  if (context_->copy.takes_pieces()) ack.piece_frames = added_frames_;
 }
 
 }  // namespace quorate::replication

@@ -9,7 +9,7 @@ constexpr std::size_t kFullFramesInFlight = 32;
 
 PieceSender::PieceSender(Context& context, LinkId link, const wire::Welcome& welcome)
     : context_(&context), link_(link), repairs_(welcome.repair) {
-  if (welcome.rebuild) cursor_ = context.copy.stream().dataset.snapshot(SlotSet::all());
+  if (welcome.rebuild) cursor_ = context.copy.stream().dataset.interleaved_snapshot();
 }
 
 bool PieceSender::receive(const wire::Ack& ack) {

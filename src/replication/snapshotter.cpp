@@ -24,7 +24,7 @@ void Snapshotter::begin(std::string start, bool walk) {
   stamp_ = stepped_to_ = stream_.applied;
   pinned_ = false;
   brake_ = Brake(options_, stream_.end());
-  cursor_ = walk ? stream_.dataset.snapshot(SlotSet::all()) : nullptr;
+  cursor_ = walk ? stream_.dataset.interleaved_snapshot() : nullptr;
 }
 
 std::string Snapshotter::stamped() {

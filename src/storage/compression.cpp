@@ -1,17 +1,13 @@
 #include "storage/compression.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace quorate::storage {
 namespace {
 
 constexpr int kQuickLevel = 1;
-
-// Makes sure that `out`, which lies in `buffer`, has room for more.
-void make_room(std::string& buffer, ZSTD_outBuffer& out) {
-  if (out.pos == buffer.size()) buffer.resize(buffer.size() + buffer.size() / 2 + ZSTD_BLOCKSIZE_MAX);
-  out = {buffer.data(), buffer.size(), out.pos};
-}
 
 }  // namespace
 
@@ -20,29 +16,31 @@ Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kQuickLevel);
 }
 
-std::string_view Compressor::next(std::string_view piece) {
-  ZSTD_inBuffer in{piece.data(), piece.size()};
-  ZSTD_outBuffer out{};
-  for (std::size_t left = 1; left != 0;) {
-    make_room(out_, out);
-    left = ZSTD_compressStream2(context_.get(), &out, &in, ZSTD_e_flush);
-    QUORATE_CHECK(!ZSTD_isError(left));
-  }
-  return {out_.data(), out.pos};
+std::string_view Compressor::frame_of(std::string_view piece) {
+  out_.resize(std::max(out_.size(), ZSTD_compressBound(piece.size())));
+  const std::size_t size =
+      ZSTD_compress2(context_.get(), out_.data(), out_.size(), piece.data(), piece.size());
+  QUORATE_CHECK(!ZSTD_isError(size));
+  return {out_.data(), size};
+}
+
+bool is_whole_frame(std::string_view bytes) {
+  return ZSTD_findFrameCompressedSize(bytes.data(), bytes.size()) == bytes.size();
 }
 
 Decompressor::Decompressor() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
   QUORATE_CHECK(context_ != nullptr);
 }
 
-std::optional<std::string_view> Decompressor::next(std::string_view bytes) {
+std::optional<std::size_t> Decompressor::next(std::string_view bytes, std::string& buffer, std::size_t at) {
   ZSTD_inBuffer in{bytes.data(), bytes.size()};
-  ZSTD_outBuffer out{};
-  while (in.pos < in.size || out.pos == out.size) {
-    make_room(out_, out);
-    if (ZSTD_isError(ZSTD_decompressStream(context_.get(), &out, &in))) return std::nullopt;
+  while (!failed_ && (in.pos < in.size || at == buffer.size())) {
+    if (at == buffer.size()) buffer.resize(buffer.size() + buffer.size() / 2 + ZSTD_BLOCKSIZE_MAX);
+    ZSTD_outBuffer out{buffer.data(), buffer.size(), at};
+    failed_ = ZSTD_isError(ZSTD_decompressStream(context_.get(), &out, &in));
+    at = out.pos;
   }
-  return std::string_view(out_.data(), out.pos);
+  return failed_ ? std::nullopt : std::optional(at);
 }
 
 }  // namespace quorate::storage

@@ -3,7 +3,15 @@
 #include <algorithm>
 #include <system_error>
 
+#include "storage/compression.h"
+
 namespace quorate::storage {
+namespace {
+
+constexpr std::size_t kParcelBytes = 1 << 20;
+constexpr std::size_t kParcelsAtOnce = 6;
+
+}  // namespace
 
 SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
                                const Signals& signals, std::uint64_t log_start, std::uint64_t bytes)
@@ -65,28 +73,55 @@ void SnapshotWriter::step() {
     if (fate_ != Fate::kWriting) return;
     const std::uint64_t log_start = job_.log_start;
     const std::uint64_t overhead = job_.overhead;
-    Piece piece;
-    bool made_room = false;
-    if (!job_.pieces.empty()) {
-      piece = std::move(job_.pieces.front());
-      job_.pieces.pop_front();
-      made_room = !has_room();
-      queued_bytes_ -= piece.bytes.size();
-    } else {
+    if (job_.pieces.empty() && parcels_.empty()) {
       if (!job_.publish_after) return;
       log_.wake_snapshot_after_sync();
       if (log_.synced() < *job_.publish_after) return;
     }
+    const bool was_full = !has_room();
+    const bool takes = !job_.pieces.empty() && parcels_.size() < kParcelsAtOnce;
+    const bool worth_a_thread = takes && take_parcel();
     lock.unlock();
 
-    if (made_room) signals_.wake_data();
+    if (takes && was_full) signals_.wake_data();
+    if (worth_a_thread) {
+      parcels_.back().packed = std::async(&Parcel::pack, &parcels_.back());
+      continue;
+    }
     try {
-      write(piece, log_start);
-      if (piece.bytes.empty()) finish(log_start, overhead);
+      if (parcels_.empty()) {
+        write({}, log_start);
+        finish(log_start, overhead);
+        continue;
+      }
+      Parcel& parcel = parcels_.front();
+      parcel.packed.valid() ? parcel.packed.get() : parcel.pack();
+      for (const Piece& piece : parcel.pieces) write(piece, log_start);
+      parcels_.pop_front();
     } catch (const std::system_error&) {
       abandon_file();
       conclude(Fate::kFailed);
     }
+  }
+}
+
+// Under the mutex. True if the parcel is full, and holds no huge value.
+bool SnapshotWriter::take_parcel() {
+  std::vector<Piece>& pieces = parcels_.emplace_back().pieces;
+  std::size_t bytes = 0;
+  do {
+    bytes += pieces.emplace_back(std::move(job_.pieces.front())).bytes.size();
+    job_.pieces.pop_front();
+  } while (pieces.front().compress && bytes < kParcelBytes && !job_.pieces.empty());
+  queued_bytes_ -= bytes;
+  return pieces.front().compress && bytes >= kParcelBytes && bytes < options_.queued_piece_bytes;
+}
+
+void SnapshotWriter::Parcel::pack() {
+  if (!pieces.front().compress) return;
+  Compressor compressor;
+  for (Piece& piece : pieces) {
+    if (piece.compress) piece.bytes = compressor.frame_of(piece.bytes);
   }
 }
 
@@ -96,8 +131,7 @@ void SnapshotWriter::write(const Piece& piece, std::uint64_t log_start) {
     unwritten_.restart(0);
     file_ = files_.create(kUnfinishedSnapshotName);
   }
-  if (piece.compress && !compressor_) compressor_.emplace();
-  const std::string_view payload = piece.compress ? compressor_->next(piece.bytes) : piece.bytes;
+  const std::string_view payload = piece.bytes;
   unwritten_.add(blocks_++ + (piece.compress ? kCompressedBlock : 0), log_start, {&payload, 1}, 0);
   if (!payload.empty() && unwritten_.bytes().size() < batch_bytes()) return;
   file_->write(unwritten_.at(), unwritten_.bytes());
@@ -115,7 +149,6 @@ void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
   file_.reset();
   published_bytes_ = unwritten_.at();
   unwritten_ = {};
-  compressor_.reset();
   published_start_ = log_start;
   overhead_before_ = overhead;
   remove_log_before(log_start);
@@ -146,7 +179,7 @@ void SnapshotWriter::conclude(Fate fate) {
 
 void SnapshotWriter::abandon_file() {
   unwritten_ = {};
-  compressor_.reset();
+  parcels_.clear();
   if (!std::exchange(file_, nullptr)) return;
   try {
     files_.remove(kUnfinishedSnapshotName);

@@ -3,10 +3,11 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <mutex>
+#include <vector>
 
 #include "replication/disk.h"
-#include "storage/compression.h"
 #include "storage/log_writer.h"
 #include "storage/space_gauge.h"
 
@@ -51,6 +52,15 @@ class SnapshotWriter {
     std::deque<Piece> pieces;
   };
 
+  // Neighbouring pieces, which one thread compresses in place.
+  struct Parcel {
+    std::vector<Piece> pieces;
+    std::future<void> packed;  // Its destructor waits.
+
+    void pack();
+  };
+
+  bool take_parcel();
   void replace_job(Fate fate);
   // The snapshot's thread is woken for this much, and writes this much at a time.
   std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
@@ -80,7 +90,7 @@ class SnapshotWriter {
   std::unique_ptr<File> file_;
   std::uint64_t blocks_ = 0;
   BlockBuffer unwritten_;
-  std::optional<Compressor> compressor_;
+  std::deque<Parcel> parcels_;
   std::uint64_t synced_size_ = 0;
 };
 

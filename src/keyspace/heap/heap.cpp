@@ -85,6 +85,26 @@ bool Heap::release(std::size_t index) {
   return true;
 }
 
+Heap::Parcel Heap::give_up() { return {std::exchange(*this, {}), std::exchange(chunks_, {})}; }
+
+void Heap::adopt(Parcel parcel) {
+  for (const Chunk& chunk : parcel.chunks) {
+    if (chunk.header != nullptr) chunk.header->chunk = chunks_.size();
+    chunks_.push_back(chunk);
+  }
+  Heap& other = parcel.heap;
+  for (std::size_t index = 0; index < kClassCount; ++index) {
+    while (Slab* const slab = other.classes_[index].open) {
+      other.unlink(*slab);
+      link(*slab);
+    }
+    classes_[index].vacant += other.classes_[index].vacant;
+  }
+  used_bytes_ += other.used_bytes_;
+  used_slabs_ += other.used_slabs_;
+  idle_slabs_ += other.idle_slabs_;
+}
+
 void Heap::link(Slab& slab) {
   slab.previous = nullptr;
   slab.next = std::exchange(classes_[slab.size_class].open, &slab);

@@ -67,6 +67,11 @@ class Heap {
   // Returns the chunk's idle slabs to the kernel, unless there are few in all. Returns whether it did.
   bool release(std::size_t chunk);
 
+  // All of one thread's blocks, on their way to another thread's heap.
+  struct Parcel;
+  Parcel give_up();
+  void adopt(Parcel parcel);
+
  private:
   friend class Evacuation;
 
@@ -137,6 +142,11 @@ class Heap {
   std::size_t first_with_room_ = 0;  // No chunk before this one has an unused slab.
   // Not a member, so that the heap has no destructor and reaching it needs no check.
   static thread_local std::vector<Chunk> chunks_;
+};
+
+struct Heap::Parcel {
+  Heap heap;
+  std::vector<Chunk> chunks;
 };
 
 inline constinit thread_local Heap heap;

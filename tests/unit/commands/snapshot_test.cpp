@@ -72,7 +72,8 @@ constexpr std::string_view kTemplates[] = {
 // A copy that loads a snapshot of `source` while following the stream.
 class Loader {
  public:
-  explicit Loader(keyspace::Keyspace& source) : cursor_(source.snapshot(SlotSet::all())) {}
+  explicit Loader(keyspace::Keyspace& source, bool interleaved = false)
+      : cursor_(interleaved ? source.interleaved_snapshot() : source.snapshot(SlotSet::all())) {}
 
   // A pinned piece has the stamp of the one before it, so the stream waits.
   void follow(std::string_view entries) {
@@ -152,13 +153,16 @@ class SnapshotTest : public CommandTest, public ::testing::WithParamInterface<in
     follower.free_step();
   }
 
+  void load_copies_under_writes(bool interleaved);
+
   Random random{static_cast<std::uint64_t>(GetParam())};
   std::list<Loader> loaders;
 };
 
-TEST_P(SnapshotTest, CopiesLoadedUnderWritesEndUpIdentical) {
+void SnapshotTest::load_copies_under_writes(bool interleaved) {
   for (int finished = 0; finished < 40;) {
-    if (loaders.size() < 3 && random.chance(0.05)) loaders.emplace_back(random.chance(0.5) ? db : follower);
+    if (loaders.size() < 3 && random.chance(0.05))
+      loaders.emplace_back(random.chance(0.5) ? db : follower, interleaved);
     write_something();
     finished += loaders.remove_if([&](Loader& loader) {
       if (!loader.load(1 + random.below(random.chance(0.9) ? 1000 : 50000))) return false;
@@ -168,6 +172,10 @@ TEST_P(SnapshotTest, CopiesLoadedUnderWritesEndUpIdentical) {
     ASSERT_FALSE(HasFailure());
   }
 }
+
+TEST_P(SnapshotTest, CopiesLoadedUnderWritesEndUpIdentical) { load_copies_under_writes(false); }
+
+TEST_P(SnapshotTest, SoDoThoseWhoseSlotsComeByTurns) { load_copies_under_writes(true); }
 
 TEST_P(SnapshotTest, EndsWhileLargeValuesAreRenamedAndCopiedAtEveryStep) {
   const auto name = [&] { return "{a}" + std::to_string(random.below(2 + GetParam())); };

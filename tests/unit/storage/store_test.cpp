@@ -9,9 +9,11 @@
 #include "base/random.h"
 #include "os/whole_file.h"
 #include "storage/block.h"
+#include "storage/compression.h"
 #include "storage/posix_file_system.h"
 #include "storage/posix_shared_memory.h"
 #include "storage/segments.h"
+#include "unit/no_threads.h"
 
 namespace quorate::storage {
 namespace {
@@ -386,6 +388,55 @@ TEST_F(StoreTest, CompressedPiecesComeBackAmongOthersAndAfterASnapshotThatWasGiv
   restart();
   EXPECT_TRUE(pieces_ == pieces && !damaged_);
   EXPECT_LT(disk().snapshot_bytes(), 3 << 19);
+}
+
+// Enough for threads to share, with one huge piece.
+std::vector<std::string> many_pieces() {
+  Random random(1);
+  std::vector<std::string> pieces(500);
+  for (std::string& piece : pieces) {
+    piece.resize(&piece == &pieces[400] ? 18 << 20 : 1 + random.below(60'000));
+    for (char& letter : piece) letter = static_cast<char>('a' + random.below(16));
+  }
+  return pieces;
+}
+
+TEST_F(StoreTest, ALargeSnapshotComesBackInOrderWithThreadsOrWithoutAndShowsItsDamage) {
+  const std::vector<std::string> pieces = many_pieces();
+  restart();
+  for (const bool threads : {false, true}) {
+    std::optional<NoThreads> none;
+    if (!threads) none.emplace();
+    disk().begin_snapshot();
+    for (std::size_t i = 0; i < pieces.size(); ++i) disk().add_piece(pieces[i], i % 7 != 3);
+    disk().publish_snapshot();
+    append_synced("a");
+    store_->write_snapshot();
+    restart();
+    EXPECT_TRUE(pieces_ == pieces && !damaged_);
+  }
+  flip(folder() / kSnapshotName, 3 << 20);
+  restart();
+  EXPECT_TRUE(damaged_);
+  EXPECT_NEAR(pieces_.size(), 200, 30);
+  EXPECT_TRUE(std::equal(pieces_.begin(), pieces_.end(), pieces.begin()));
+}
+
+TEST_F(StoreTest, ALargeSnapshotOfOneFrameStillLoads) {
+  const std::vector<std::string> pieces = many_pieces();
+  std::ofstream file(folder() / kSnapshotName);
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    std::string bytes(ZSTD_compressBound(pieces[i].size()), '\0');
+    ZSTD_inBuffer in{pieces[i].data(), pieces[i].size()};
+    ZSTD_outBuffer out{bytes.data(), bytes.size()};
+    ASSERT_EQ(ZSTD_compressStream2(context.get(), &out, &in, ZSTD_e_flush), 0);
+    bytes.resize(out.pos);
+    file << block_header({i + kCompressedBlock, 0, bytes}, 0) << bytes;
+  }
+  file << block_header({pieces.size(), 0, ""}, 0) << std::flush;
+  restart();
+  EXPECT_TRUE(pieces_ == pieces && !damaged_);
 }
 
 TEST_F(StoreTest, ARingKeepsNoRecordThatIsSynced) {
