@@ -1,13 +1,13 @@
 // What the data thread needs of the map, to redirect clients and to answer CLUSTER SLOTS, SHARDS, NODES and
-// INFO. Immutable once made, so any thread may read it.
+// INFO. That thread owns it, and the agent sends it only what has changed.
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/address.h"
@@ -17,7 +17,25 @@
 
 namespace quorate::cluster {
 
-struct Routing {
+struct RoutingUpdate;
+
+// What holds for the cluster as a whole, or for this node's view of it.
+struct RoutingHead {
+  ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
+  std::uint64_t recovered_ms = 0;  // As in ClusterSide.
+  Epoch current_epoch;
+  ProtocolLevel level = kSecondProtocolLevel;
+  bool isolated = false;        // This node has long heard from no other, so all of this may be old.
+  bool too_few_voters = false;  // Most have failed or restarted, so no election can end.
+  std::string_view barred;      // If this node takes part in nothing, words for the error.
+  // A voter that this node, a lone primary, has long asked in vain.
+  std::optional<NodeId> beyond_the_cut;
+  std::vector<std::string> differing_settings;
+
+  friend bool operator==(const RoutingHead&, const RoutingHead&) = default;
+};
+
+struct Routing : RoutingHead {
   using NodeIndex = std::uint32_t;  // Into `nodes`.
   static constexpr std::uint16_t kNoShard = 0xffff;
 
@@ -34,6 +52,8 @@ struct Routing {
     // Into `shards`: the one whose record names it as in sync or eligible, even if it has failed or
     // restarted.
     std::optional<std::uint16_t> may_lead;
+
+    friend bool operator==(const Node&, const Node&) = default;
   };
 
   struct Shard {
@@ -59,33 +79,31 @@ struct Routing {
 
     // Its contact holds none of its data.
     bool has_stand_in() const { return contact != primary && replicas.empty(); }
+    friend bool operator==(const Shard&, const Shard&) = default;
   };
 
-  ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
-  std::uint64_t recovered_ms = 0;  // As in ClusterSide.
-  Epoch current_epoch;
-  ProtocolLevel level = kSecondProtocolLevel;
   NodeIndex self = 0;
-  bool isolated = false;        // This node has long heard from no other, so all of this may be old.
-  bool too_few_voters = false;  // Most have failed or restarted, so no election can end.
-  std::string_view barred;      // If this node takes part in nothing, words for the error.
-  // A voter that this node, a lone primary, has long asked in vain.
-  std::optional<NodeId> beyond_the_cut;
   std::vector<Node> nodes;
   std::vector<Shard> shards;
-  std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.
-  std::vector<std::string> differing_settings;
+  std::vector<std::uint16_t> owners = std::vector(kSlotCount, kNoShard);  // Into `shards`.
 
   const Shard* owner(Slot slot) const { return owners[slot] == kNoShard ? nullptr : &shards[owners[slot]]; }
   const Shard* shard(ShardId id) const {
     const auto found = std::ranges::find(shards, id, &Shard::id);
     return found == shards.end() ? nullptr : &*found;
   }
+  void apply(RoutingUpdate update);
+  friend bool operator==(const Routing&, const Routing&) = default;
 };
 
-class Map;
-std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false,
-                                            std::string_view barred = {},
-                                            std::optional<NodeId> beyond_the_cut = {});
+// Updates must be applied in order, and none left out.
+struct RoutingUpdate {
+  RoutingHead head;
+  std::size_t node_count = 0;
+  std::size_t shard_count = 0;
+  std::vector<std::pair<Routing::NodeIndex, Routing::Node>> nodes;
+  std::vector<std::pair<std::uint16_t, Routing::Shard>> shards;  // With every one that is not serving.
+  std::vector<std::uint16_t> owners;                             // Empty if they are as before.
+};
 
 }  // namespace quorate::cluster

@@ -11,64 +11,69 @@ using replication::Gate;
 using resp::Reason;
 using Shard = Routing::Shard;
 
-void Router::update(std::shared_ptr<const Routing> routing, Instant now) {
-  known_ = std::move(routing);
+void Router::update(cluster::RoutingUpdate update, Instant now) {
   std::map<ShardId, Instant> electing;
-  for (const Shard& shard : known_->shards) {
+  for (const auto& [place, shard] : update.shards) {
     if (shard.state != Shard::State::kElecting) continue;
     electing[shard.id] = electing_since_.try_emplace(shard.id, now).first->second;
   }
   electing_since_ = std::move(electing);
+  end_diversion();
+  shown_.apply(std::move(update));
   show();
 }
 
 void Router::set_cut_off(std::span<const NodeId> followers) {
   if (std::ranges::equal(followers, out_of_reach_)) return;
   out_of_reach_.assign(followers.begin(), followers.end());
+  end_diversion();
   show();
+}
+
+void Router::end_diversion() {
+  if (diverted_) shown_.shards[*std::exchange(diverted_, std::nullopt)].contact = shown_.self;
 }
 
 // Only a redirect moves every kind of client, and some follow it only if the map agrees.
 void Router::show() {
-  shown_ = known_;
-  const auto own = known_->nodes[known_->self].shard;
-  if (!cut_off() || !own || known_->shards[*own].contact != known_->self) return;
-  const std::optional<Routing::NodeIndex> contact = node_beyond_the_cut(known_->shards[*own]);
+  ++revision_;
+  const auto own = shown_.nodes[shown_.self].shard;
+  if (!cut_off() || !own || shown_.shards[*own].contact != shown_.self) return;
+  const std::optional<Routing::NodeIndex> contact = node_beyond_the_cut(shown_.shards[*own]);
   if (!contact) return;
   QUORATE_PROBE("cut_off_primary_redirects");
-  auto changed = std::make_shared<Routing>(*known_);
-  changed->shards[*own].contact = *contact;
-  shown_ = std::move(changed);
+  shown_.shards[*own].contact = *contact;
+  diverted_ = own;
 }
 
 // One on this side would only send clients back, and one that has failed may hold them for good.
 std::optional<Routing::NodeIndex> Router::node_beyond_the_cut(const Shard& own) const {
   for (const Routing::NodeIndex replica : own.replicas) {
-    if (std::ranges::count(out_of_reach_, known_->nodes[replica].id) != 0) return replica;
+    if (std::ranges::count(out_of_reach_, shown_.nodes[replica].id) != 0) return replica;
   }
   if (!own.replicas.empty()) return std::nullopt;
-  for (Routing::NodeIndex index = 0; index < known_->nodes.size(); ++index) {
-    const Routing::Node& node = known_->nodes[index];
-    const bool unheard = known_->isolated || node.id == known_->beyond_the_cut;
-    if (index != known_->self && unheard && !node.failed) return index;
+  for (Routing::NodeIndex index = 0; index < shown_.nodes.size(); ++index) {
+    const Routing::Node& node = shown_.nodes[index];
+    const bool unheard = shown_.isolated || node.id == shown_.beyond_the_cut;
+    if (index != shown_.self && unheard && !node.failed) return index;
   }
   return std::nullopt;
 }
 
 Address Router::address_of(const NodeId& node) const {
-  const auto found = std::ranges::find(shown_->nodes, node, &Routing::Node::id);
-  return found == shown_->nodes.end() ? Address{"?"} : found->address;
+  const auto found = std::ranges::find(shown_.nodes, node, &Routing::Node::id);
+  return found == shown_.nodes.end() ? Address{"?"} : found->address;
 }
 
 // A command with no key is for this node's own shard.
 const Shard* Router::owner(std::optional<Slot> slot) const {
-  if (slot && *slot < kSlotCount) return shown_->owner(*slot);
-  const auto own = shown_->nodes[shown_->self].shard;
-  return own ? &shown_->shards[*own] : nullptr;
+  if (slot && *slot < kSlotCount) return shown_.owner(*slot);
+  const auto own = shown_.nodes[shown_.self].shard;
+  return own ? &shown_.shards[*own] : nullptr;
 }
 
 bool Router::served_elsewhere(const Shard* shard) const {
-  return shard != nullptr && shard->state == Shard::State::kServing && shard->contact != shown_->self;
+  return shard != nullptr && shard->state == Shard::State::kServing && shard->contact != shown_.self;
 }
 
 bool Router::has_moved(Slot slot) const { return slot < kSlotCount && served_elsewhere(owner(slot)); }
@@ -81,7 +86,7 @@ Instant Router::hold_until(Gate gate, const Need& need, Instant now) {
     return writes_barred_since_ + options_.hold_time;
   }
   // A node that starts with an empty folder hears of its cluster within moments.
-  if (!shown_->cluster) return options_.has_seeds ? started_at_ + options_.hold_time : now;
+  if (!shown_.cluster) return options_.has_seeds ? started_at_ + options_.hold_time : now;
   const Shard* const shard = owner(need.slot);
   if (shard == nullptr) return need.slot ? kNever : now;
   if (shard->state == Shard::State::kElecting) return electing_since_.at(shard->id) + options_.hold_time;
@@ -98,7 +103,7 @@ Reason Router::reason(Gate gate, const Need& need) const {
   if (gate == Gate::kRestoring) return Reason::kRestoring;
   if (gate == Gate::kMigrating) return Reason::kMigrating;
   if (gate == Gate::kWait) return Reason::kUnconfirmed;
-  if (!shown_->cluster) return Reason::kNoCluster;
+  if (!shown_.cluster) return Reason::kNoCluster;
   const Shard* const shard = owner(need.slot);
   if (!need.slot && (shard == nullptr || served_elsewhere(shard)))
     return need.write ? Reason::kReadOnly : Reason::kNotPrimary;
@@ -110,11 +115,11 @@ resp::Refusal Router::error(const Refusal& refusal) const {
   const Shard* const shard = owner(refusal.slot);
   switch (refusal.reason) {
     case Reason::kMoved: {
-      const Address& address = shown_->nodes[shard->contact].address;
+      const Address& address = shown_.nodes[shard->contact].address;
       return {Reason::kMoved, {std::to_string(*refusal.slot), address.host, std::to_string(address.port)}};
     }
     case Reason::kBarred:
-      return {Reason::kBarred, {shown_->barred}};
+      return {Reason::kBarred, {shown_.barred}};
     case Reason::kOutOfMemory:
       return reason_for(shortage_).value_or(Reason::kOutOfMemory);
     case Reason::kShardDown:
@@ -122,7 +127,7 @@ resp::Refusal Router::error(const Refusal& refusal) const {
       // A request behind a refused one gets the same reason, though the shard's state may have changed.
       if (shard == nullptr) return Reason::kNoShard;
       if (shard->state == Shard::State::kDown) return {Reason::kShardDown, {shard->why}};
-      return {shown_->too_few_voters ? Reason::kTooFewVoters : Reason::kElecting,
+      return {shown_.too_few_voters ? Reason::kTooFewVoters : Reason::kElecting,
               {std::to_string(shard->id.value)}};
     default:
       return refusal.reason;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <span>
 #include <string>
 
@@ -27,10 +26,9 @@ class Router {
   Options& options() { return options_; }
   const Options& options() const { return options_; }
   // It must be called before anything below.
-  void update(std::shared_ptr<const cluster::Routing> routing, Instant now);
-  // The map that clients are given. It is another object after each change.
-  const std::shared_ptr<const cluster::Routing>& shown() const { return shown_; }
-  const cluster::Routing& routing() const { return *shown_; }
+  void update(cluster::RoutingUpdate update, Instant now);
+  const cluster::Routing& routing() const { return shown_; }  // The map that clients are given.
+  std::uint64_t revision() const { return revision_; }        // It rises whenever that may have changed.
   Address address_of(const NodeId& node) const;
 
   // This node leads, but these followers have long been out of its reach, and no ballot has dropped them.
@@ -54,6 +52,7 @@ class Router {
   void note_open_for_writes() { writes_barred_since_ = kNever; }
 
  private:
+  void end_diversion();
   void show();
   std::optional<cluster::Routing::NodeIndex> node_beyond_the_cut(const cluster::Routing::Shard& own) const;
   const cluster::Routing::Shard* owner(std::optional<Slot> slot) const;
@@ -62,8 +61,9 @@ class Router {
 
   Options options_;
   const Instant started_at_;
-  std::shared_ptr<const cluster::Routing> known_;
-  std::shared_ptr<const cluster::Routing> shown_;
+  cluster::Routing shown_;
+  std::uint64_t revision_ = 0;
+  std::optional<std::uint16_t> diverted_;  // This node's shard, while its contact is a node beyond the cut.
   std::vector<NodeId> out_of_reach_;
   std::map<ShardId, Instant> electing_since_;
   Instant writes_barred_since_ = kNever;

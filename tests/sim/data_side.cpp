@@ -14,16 +14,14 @@ DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
       process_(process),
       replica_(process.machine_.folder.id, world.plan.replication, lists_, disk, *this, world.stage.random()),
       front_(world, process.number(), replica_, lists_, process.clock_.now()) {
-  routing_changed();
-  read_routing();
+  cluster::RoutingUpdate first = process.agent_->first_routing();
+  process.check_routing(first);
+  update(std::move(first));
   replica_.ask_for(process.machine_.ack_after.value_or(world.plan.replication.ack_after));
 }
 
-void DataSide::routing_changed() { routing_stale_ = true; }
-
-void DataSide::read_routing() {
-  routing_stale_ = false;
-  front_.service().router.update(process_.agent_->routing(), process_.clock_.now());
+void DataSide::update(cluster::RoutingUpdate update) {
+  front_.service().router.update(std::move(update), process_.clock_.now());
 }
 
 void DataSide::order(replication::Order order) {
@@ -36,8 +34,6 @@ void DataSide::order(replication::Order order) {
 
 Instant DataSide::turn() {
   const Instant now = process_.clock_.now();
-  // Most nodes of a large cluster have no client, and building every map for them would take most of a run.
-  if (routing_stale_ && front_.has_clients()) read_routing();
   front_.serve(now);
   Instant next = replica_.turn(now);
   front_.service().turn(now);

@@ -29,7 +29,6 @@ class Front {
   Front(World& world, NodeNumber node, replication::ShardCopy& replica, Lists& lists, Instant now);
 
   void submit(Command command);
-  bool has_clients() const { return !pipelines_.empty(); }
   // Runs or refuses what it can. Returns when to call again, which is `now` if any command ran.
   Instant serve(Instant now);
   void watch_syncs();

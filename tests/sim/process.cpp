@@ -1,6 +1,7 @@
 #include "sim/process.h"
 
 #include "base/check.h"
+#include "sim/plain_routing.h"
 #include "sim/words.h"
 #include "sim/world.h"
 
@@ -85,6 +86,7 @@ void Process::end(bool powered) {
   world_.stage.after(0us, [this] {
     data_.reset();
     agent_.reset();
+    routing_.reset();
     store_.reset();
     mount_.reset();
   });
@@ -206,7 +208,11 @@ Instant Process::bus_turn() {
   const cluster::Map& map = agent_->map();
   if (std::exchange(roll_, map.roll().number) != map.roll().number) world_.holds_roll(number(), map);
   for (const cluster::Event& event : output.events) world_.logged(number(), event);
-  if (output.routing_changed) data_thread_.post([this] { data_->routing_changed(); });
+  if (output.routing) {
+    check_routing(*output.routing);
+    data_thread_.post(
+        [this, update = std::move(*output.routing)]() mutable { data_->update(std::move(update)); });
+  }
   for (replication::Order& order : output.orders) {
     orders_.post([this, order = std::move(order)] { data_->order(order); });
   }
@@ -218,6 +224,15 @@ Instant Process::bus_turn() {
     world_.stage.after(0us, [answered = std::move(request.mapped()), answer] { answered(answer); });
   }
   return output.wake_at;
+}
+
+// In a large cluster only some nodes are checked, or that would take most of a run.
+void Process::check_routing(const cluster::RoutingUpdate& update) {
+  if (number() >= 64 && number() % 64 != 0) return;
+  if (!routing_) routing_ = std::make_unique<cluster::Routing>();
+  routing_->apply(update);
+  if (*routing_ != cluster::plain_routing(agent_->map(), update.head))
+    world_.stage.violate("updates of the routing miss a change", fmt::format("at n{}", number()));
 }
 
 void Process::save(cluster::Files files) {

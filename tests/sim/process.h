@@ -25,7 +25,7 @@ class DataSide final : private replication::Host {
   DataSide(World& world, Process& process, replication::Disk& disk);
 
   void submit(Command command) { front_.submit(std::move(command)); }
-  void routing_changed();
+  void update(cluster::RoutingUpdate update);
   void order(replication::Order order);
   // Reads an export as a backup does. It must end equal to the data.
   void begin_export();
@@ -58,7 +58,6 @@ class DataSide final : private replication::Host {
 
   replication::LinkId add_link();
   void read_link(replication::LinkId id);
-  void read_routing();
   void read_export();
 
   World& world_;
@@ -68,7 +67,6 @@ class DataSide final : private replication::Host {
   replication::LinkId last_link_;
   replication::ShardCopy replica_;
   Front front_;
-  bool routing_stale_ = false;
   std::shared_ptr<replication::Export> export_;
   Lists exported_;
 };
@@ -115,6 +113,7 @@ class Process {
   std::vector<Thread*> threads(Part part);
   Instant guarded(const std::function<Instant()>& step);
   Instant bus_turn();
+  void check_routing(const cluster::RoutingUpdate& update);
   void save(cluster::Files files);
   void finish_save();
   void seal(std::string state);
@@ -137,6 +136,7 @@ class Process {
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<DataSide> data_;
   std::unique_ptr<cluster::Agent> agent_;
+  std::unique_ptr<cluster::Routing> routing_;  // With every update so far.
   std::optional<cluster::Files> saving_;
   std::optional<std::string> sealing_;
   std::map<cluster::RequestId, Answered> requests_;

@@ -142,7 +142,7 @@ void World::kill(NodeNumber node) {
 
 void World::exited(NodeNumber node) {
   stage.trace(Detail::kSteps, node, "* exits cleanly");
-  const bool keeps_receipt = process(node) != nullptr && process(node)->agent().stats().seat_is_needed;
+  const bool keeps_receipt = process(node) != nullptr && process(node)->agent().seat_is_needed();
   end_process(machines_[node]);
   if (!keeps_receipt) machines_[node].lose_receipt();
 }

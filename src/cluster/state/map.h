@@ -103,6 +103,15 @@ class Map {
   std::uint64_t digest() const { return digest_; }      // Of all but the roll.
   std::uint64_t revision() const { return revision_; }  // Rises with every change.
 
+  // One step of the revision. A change of the roll or the goal names neither an entry nor a record.
+  struct Step {
+    const NodeEntry* entry = nullptr;
+    const Record* record = nullptr;
+    bool reshapes = false;  // Entries came, went or were spelled anew, or the roll was dropped.
+  };
+  // Nothing if they are too many to be remembered. The span lasts until the next change.
+  std::optional<std::span<const Step>> steps_since(std::uint64_t revision) const;
+
   // Each returns whether this was news.
   bool merge(const NodeEntry& entry);
   bool merge(const Record& record);
@@ -119,6 +128,7 @@ class Map {
   void drop_roll();
 
  private:
+  void note(Step step);
   void relist(std::uint32_t place, bool buried);
   void respell(NodeEntry& entry);
   void purge_tombstones();
@@ -139,6 +149,7 @@ class Map {
   Epoch top_epoch_;
   std::uint64_t digest_ = 0;
   std::uint64_t revision_ = 0;
+  std::vector<Step> steps_;  // The latest, at least as many as there are entries.
 };
 
 }  // namespace quorate::cluster

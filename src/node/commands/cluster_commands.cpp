@@ -19,7 +19,7 @@ const FamilyParts::Cluster& cluster_parts(const Call& call) { return families_of
 template <Topology::Form form>
 void show_map(Call& call) {
   const auto& parts = cluster_parts(call);
-  parts.topology.write(form, parts.service.router.shown(), call.reply);
+  parts.topology.write(form, parts.service.router, call.reply);
 }
 
 const Routing::Shard* own_shard(const Routing& routing) {

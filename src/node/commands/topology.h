@@ -8,6 +8,7 @@
 
 #include "cluster/routing.h"
 #include "resp/writer.h"
+#include "serving/router.h"
 
 namespace quorate::node {
 
@@ -18,11 +19,11 @@ class Topology {
   explicit Topology(std::uint16_t stand_in_port) : stand_in_port_(stand_in_port) {}
 
   std::uint16_t stand_in_port() const { return stand_in_port_; }
-  void write(Form form, const std::shared_ptr<const cluster::Routing>& routing, resp::Writer& reply);
+  void write(Form form, const serving::Router& router, resp::Writer& reply);
 
  private:
   const std::uint16_t stand_in_port_;
-  std::shared_ptr<const cluster::Routing> routing_;
+  std::uint64_t revision_ = 0;                          // The router's.
   std::array<std::array<resp::Buffer, 2>, 3> replies_;  // By form, then RESP2 or RESP3.
 };
 

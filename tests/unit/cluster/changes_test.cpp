@@ -1,6 +1,6 @@
 #include "cluster/state/changes.h"
 
-#include "cluster/routing.h"
+#include "cluster/routing_writer.h"
 #include "unit/cluster/fleet.h"
 
 namespace quorate::cluster {

@@ -1,4 +1,4 @@
-#include "cluster/routing.h"
+#include "cluster/routing_writer.h"
 
 #include "unit/cluster/fleet.h"
 

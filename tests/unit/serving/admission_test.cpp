@@ -8,7 +8,7 @@ using State = cluster::Routing::Shard::State;
 
 class AdmissionTest : public testing::Test {
  protected:
-  AdmissionTest() { router.update(two_shards(), now); }
+  AdmissionTest() { router.update(whole(*two_shards()), now); }
 
   // What the client's next request is told: "run", "wait" and for how long, or the error.
   std::string offer(Gate gate, std::optional<Slot> slot = kOwnSlot, bool write = true) {
@@ -24,7 +24,7 @@ class AdmissionTest : public testing::Test {
     const auto routing = two_shards();
     routing->shards[1].state = state;
     routing->shards[1].why = "shard 1 is down";
-    router.update(routing, now);
+    router.update(whole(*routing), now);
   }
 
   Instant now{1h};
@@ -59,7 +59,7 @@ TEST_F(AdmissionTest, AnElectionThatCannotEndSaysWhy) {
   const auto routing = two_shards();
   routing->shards[1].state = State::kElecting;
   routing->too_few_voters = true;
-  router.update(routing, now);
+  router.update(whole(*routing), now);
   now += 1s;
   EXPECT_THAT(offer(Gate::kNotMine, kFarSlot), testing::HasSubstr("too few voters"));
 }
@@ -88,7 +88,7 @@ TEST_F(AdmissionTest, ARequestBehindARedirectDoesNotRunWhenTheSlotComesBack) {
   EXPECT_THAT(offer(Gate::kNotMine, kFarSlot), testing::StartsWith("MOVED"));
   const auto routing = two_shards();
   routing->owners[kFarSlot] = 0;
-  router.update(routing, now);
+  router.update(whole(*routing), now);
   EXPECT_EQ(offer(Gate::kOpen, kFarSlot), "TRYAGAIN An earlier command for this slot was redirected");
 }
 
@@ -103,7 +103,7 @@ TEST_F(AdmissionTest, APrimaryThatIsCutOffSendsClientsToTheReplicaThatItCannotRe
 TEST_F(AdmissionTest, ItDoesNotSendThemToOneThatIsKnownToBeDead) {
   const auto routing = two_shards();
   routing->shards[0].replicas = {1};
-  router.update(routing, now);
+  router.update(whole(*routing), now);
   router.set_cut_off(std::array{node_id('3')});
   EXPECT_THAT(offer(Gate::kWait), testing::StartsWith("TRYAGAIN"));
 }

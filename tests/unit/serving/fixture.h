@@ -43,4 +43,11 @@ inline std::shared_ptr<cluster::Routing> two_shards() {
   return routing;
 }
 
+inline cluster::RoutingUpdate whole(const cluster::Routing& routing) {
+  cluster::RoutingUpdate update{routing, routing.nodes.size(), routing.shards.size(), {}, {}, routing.owners};
+  for (const auto& node : routing.nodes) update.nodes.emplace_back(update.nodes.size(), node);
+  for (const auto& shard : routing.shards) update.shards.emplace_back(update.shards.size(), shard);
+  return update;
+}
+
 }  // namespace quorate::serving
