@@ -43,7 +43,10 @@ std::vector<NodeId> RollCall::awaited() const {
       scope_ == Scope::kEveryone || timer_.repeated() || seats_present() == roll.seats.size();
   for (const NodeEntry& entry : map_.nodes()) {
     const bool asked = everyone || roll.seat_of(entry.id);
-    if (asked && !present_.contains(entry.id)) nodes.push_back(entry.id);
+    const auto holding = holdings_.find(entry.id);
+    const bool reading =
+        holding != holdings_.end() && holding->second.state == replication::Holding::State::kUnread;
+    if (asked && (reading || !present_.contains(entry.id))) nodes.push_back(entry.id);
   }
   return nodes;
 }

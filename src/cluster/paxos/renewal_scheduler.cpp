@@ -31,6 +31,13 @@ bool RenewalScheduler::waits_for_ballots() {
   return now < since + wait && (elections || !timers_.reached(ballots_over));
 }
 
+// No ballot can pass until another driver has finished its renewal.
+bool RenewalScheduler::driver_is_lost() const {
+  const auto seat = std::ranges::find(map_.roll().seats, store_.table().seal.driver, &Seat::run);
+  const NodeEntry* driver = seat == map_.roll().seats.end() ? nullptr : map_.node(seat->node);
+  return driver && !driver->alive();
+}
+
 // The first few live seats go one by one, and the rest far behind them.
 std::size_t RenewalScheduler::rank() const {
   std::size_t rank = 0;
@@ -72,7 +79,7 @@ std::optional<std::vector<Seat>> RenewalScheduler::look() {
   if (ripe_since_ == kNever) ripe_since_ = now;
   const Instant my_turn =
       ripe_since_ + stagger() + (sealed ? timing_.renewal_stagger + 4 * store_.latency() : 0ms);
-  if (now < my_turn) {
+  if (now < my_turn && !(sealed && rank() == 0 && driver_is_lost())) {
     look_at_ = my_turn;
     return std::nullopt;
   }

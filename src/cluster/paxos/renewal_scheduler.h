@@ -23,11 +23,12 @@ class RenewalScheduler {
   std::optional<std::vector<Seat>> poll();
   // Lets `time` pass, and then the turns of the earlier ranks.
   void give_way(Duration time);
+  bool waits_for_ballots();  // Shards have some to hold, and the renewal has not yet waited too long.
   void roll_renewed() { needed_since_ = ripe_since_ = kNever; }
 
  private:
   bool elections_pending() const;
-  bool waits_for_ballots();
+  bool driver_is_lost() const;
   std::size_t rank() const;
   Duration pace() const;  // Between looks at a changing map.
   Duration stagger() const;

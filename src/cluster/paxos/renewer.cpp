@@ -45,6 +45,19 @@ bool Renewer::wanted_roll_is_viable() const {
   return unheard + cold_quorum(wanted_.size(), cold_margin(map_, wanted_)) <= wanted_.size();
 }
 
+// A seat that does not answer may have been lost a moment ago, and a seal would hold up its shard's election.
+bool Renewer::awaits_silent_seats() {
+  const auto staying = [this](const NodeId& node) { return map_.node(node)->staying(); };
+  if (!tally_.majority() || store_.table().sealed()) return false;
+  const bool silent = std::ranges::any_of(silent_seats(map_, tally_, false), staying);
+  if (silent && !timers_.reached_or_wake(step_began_ + timing_.probe_window)) return true;
+  if (!silent && learner_.last_trouble() <= step_began_) return false;
+  if (!scheduler_.waits_for_ballots() && wanted_seats(map_) == wanted_) return false;
+  QUORATE_PROBE("renewal_put_off");
+  give_way({});
+  return true;
+}
+
 void Renewer::on(const Sender& from, const PreVoteReply& present) {
   witnesses_.on(from, present);
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
@@ -124,7 +137,7 @@ void Renewer::advance() {
     finish();
   } else if (step_ == Step::kSealing) {
     claim();
-  } else if (wanted_roll_is_viable()) {
+  } else if (wanted_roll_is_viable() && !awaits_silent_seats()) {
     seal();
   }
 }

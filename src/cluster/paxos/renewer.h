@@ -47,6 +47,7 @@ class Renewer {
   void enter(Step step);
   bool count(const Sender& from, const auto& answer);
   bool wanted_roll_is_viable() const;
+  bool awaits_silent_seats();
   Renewal merged_renewal() const;
   void start_afresh(Renewal& renewal) const;
   void advance();
