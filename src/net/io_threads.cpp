@@ -11,6 +11,7 @@ namespace {
 // A longer write costs the loop about as much to copy as to make.
 constexpr std::size_t kLargestLentWrite = 32 << 10;
 constexpr std::size_t kReportsPerPreview = 32;
+constexpr std::size_t kBytesToPrefetch = 256;
 
 Loan& loan_of(const IoThread::Batch::Item& item) { return static_cast<Loan&>(*item.socket); }
 
@@ -116,10 +117,11 @@ void IoThreads::deliver_reports() {
 
 void IoThreads::preview(std::span<const Batch::Item> reports, const char* bytes) {
   for (const Batch::Item& report : reports) prefetch(&loan_of(report).stream);
-  for (const Batch::Item& report : reports) prefetch(loan_of(report).stream);
+  for (const Batch::Item& report : reports) prefetch_bytes(loan_of(report).stream, kBytesToPrefetch);
   for (const Batch::Item& report : reports) {
     if (report.step != Step::kRead || report.size <= 0) continue;
     const std::string_view input(std::exchange(bytes, bytes + report.size), report.size);
+    prefetch_bytes(input.data(), std::min(input.size(), kBytesToPrefetch));
     if (Stream* const stream = loan_of(report).stream) stream->preview(input);
   }
 }

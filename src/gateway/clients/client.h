@@ -9,6 +9,7 @@
 #include <set>
 #include <span>
 
+#include "base/prefetch.h"
 #include "gateway/clients/reply_queue.h"
 #include "gateway/clients/subscriber.h"
 #include "gateway/forwarding/origin.h"
@@ -100,6 +101,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void extend_unawareness();
 
   std::size_t on_input(std::string_view bytes) override;
+  void on_preview() const override { prefetch_bytes(this, sizeof *this); }
+  void expect_answer() const override { prefetch_bytes(socket, Socket::kHotBytes); }
   void on_end_of_input() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;

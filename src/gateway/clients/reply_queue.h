@@ -16,12 +16,10 @@ class ReplyQueue {
   explicit ReplyQueue(Socket& socket) : socket_(&socket) {}
 
   // Keeps a place, which must be filled once.
-  Ticket reserve() {
-    places_.emplace_back();
-    return first_ + places_.size() - 1;
-  }
+  Ticket reserve() { return end_++; }
   void fill(Ticket ticket, std::string_view reply) {
     if (ticket != first_) {
+      if (ticket - first_ >= places_.size()) places_.resize(ticket - first_ + 1);
       bytes_ += places_[ticket - first_].emplace(socket_ != nullptr ? reply : "").size();
       return;
     }
@@ -34,9 +32,9 @@ class ReplyQueue {
   void append(std::string_view reply) { fill(reserve(), reply); }
   // It leaves behind all replies but the last, which may be long in coming.
   void append_before_last(std::string_view push) {
-    if (places_.size() < 2) return write(push);
+    if (size() < 2) return write(push);
     if (socket_ != nullptr) overtaking_ += push;
-    overtaken_ = first_ + places_.size() - 1;
+    overtaken_ = end_ - 1;
   }
 
   // The socket is gone, so replies are dropped from now on.
@@ -51,7 +49,7 @@ class ReplyQueue {
 
   bool has_left(Ticket ticket) const { return ticket < first_; }
   bool is_next(Ticket ticket) const { return ticket == first_; }
-  std::size_t size() const { return places_.size(); }
+  std::size_t size() const { return end_ - first_; }
   // Of replies that wait for earlier ones.
   std::size_t bytes() const { return bytes_ + overtaking_.size(); }
 
@@ -63,13 +61,14 @@ class ReplyQueue {
   }
   void pass(std::string_view reply) {
     write(reply);
-    places_.pop_front();
+    if (!places_.empty()) places_.pop_front();
     if (++first_ == overtaken_) write(std::exchange(overtaking_, {}));
   }
 
   Socket* socket_;
-  std::deque<std::optional<std::string>> places_;
+  std::deque<std::optional<std::string>> places_;  // From the first, up to the last that was filled early.
   Ticket first_ = 0;
+  Ticket end_ = 0;
   std::size_t bytes_ = 0;
   std::string overtaking_;
   Ticket overtaken_ = 0;

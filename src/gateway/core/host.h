@@ -16,6 +16,8 @@ class SocketUser {
  public:
   // Returns how many bytes it has consumed; the rest is offered again, with whatever follows.
   virtual std::size_t on_input(std::string_view bytes) = 0;
+  // on_input() is about to be called, after that of other sockets. It may only prefetch.
+  virtual void on_preview() const {}
   // The peer will send no more, but may still read.
   virtual void on_end_of_input() = 0;
   // The socket is gone.
@@ -30,6 +32,9 @@ inline constexpr std::string_view kFull = resp::kNoSeat;
 // The host owns it. It must not be used after drop(), finish() or on_broken(), and no callback follows those.
 class Socket {
  public:
+  // What a read or a write touches lies within this much of the start of the host's object.
+  static constexpr std::size_t kHotBytes = 192;
+
   // Append to output(), and then call flush().
   virtual resp::Buffer& output() = 0;
   virtual void flush() = 0;

@@ -35,7 +35,10 @@ ClientOrder::ClientOrder() = default;
 ClientOrder::~ClientOrder() = default;
 
 void ClientOrder::append(Request& request) {
-  request.earlier = std::exchange(chain_ends_[request.command().slot], &request);
+  const Slot slot = request.command().slot;
+  const bool first =
+      first_chain_end_ != nullptr ? first_chain_end_->command().slot == slot : chain_ends_.empty();
+  request.earlier = std::exchange(first ? first_chain_end_ : chain_ends_[slot], &request);
   if (request.earlier != nullptr) request.earlier->later = &request;
 }
 
@@ -43,6 +46,8 @@ void ClientOrder::remove(const Request& request) {
   if (request.earlier != nullptr) request.earlier->later = request.later;
   if (request.later != nullptr) {
     request.later->earlier = request.earlier;
+  } else if (&request == first_chain_end_) {
+    first_chain_end_ = request.earlier;
   } else if (request.earlier != nullptr) {
     chain_ends_[request.command().slot] = request.earlier;
   } else if (chain_ends_.size() == 1 && chain_ends_.capacity() <= kLargestKeptTable) {

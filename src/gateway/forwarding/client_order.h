@@ -65,7 +65,9 @@ class ClientOrder {
   std::map<ShardIndex, Published> published;     // Where messages that no trail names may still wait.
 
  private:
-  absl::flat_hash_map<Slot, Request*> chain_ends_;
+  // Most clients have one chain at a time, and need not touch the table for it.
+  Request* first_chain_end_ = nullptr;
+  absl::flat_hash_map<Slot, Request*> chain_ends_;  // Of the others.
   commands::Turn turn_;
   std::string trail_;
   std::uint64_t recoveries_ = 0;

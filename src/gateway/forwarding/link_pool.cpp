@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/testing.h"
+#include "base/prefetch.h"
 
 namespace quorate::gateway {
 namespace {
@@ -26,6 +27,17 @@ DataLink::DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Add
       shared(shared),
       pool_(pool),
       profile_(profile) {}
+
+// With many clients, waiting for their memory one by one costs more than all the work on their replies.
+void DataLink::on_preview() const {
+  constexpr std::ptrdiff_t kLikelyReplies = 12;
+  const auto first = in_flight.begin();
+  const auto last = first + std::min(std::ssize(in_flight), kLikelyReplies);
+  std::for_each(first, last, [](const Request* request) { prefetch_bytes(request, sizeof *request); });
+  std::for_each(first, last,
+                [](const Request* request) { prefetch_bytes(request->origin, Origin::kHotBytes); });
+  std::for_each(first, last, [](const Request* request) { request->origin->expect_answer(); });
+}
 
 void DataLink::on_ready() {
   greeted = true;

@@ -43,6 +43,7 @@ class DataLink final : public Link {
   std::list<std::unique_ptr<DataLink>>::iterator place;
 
  private:
+  void on_preview() const override;
   void on_ready() override;
   void on_reply(std::string_view reply) override;
   void on_lost(std::string_view why, bool denied) override;

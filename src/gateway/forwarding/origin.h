@@ -29,6 +29,9 @@ class Origin {
   // Called once for each command, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
+  // on_answer() may soon be called. It may only prefetch, and this much of it has been prefetched.
+  static constexpr std::size_t kHotBytes = 640;
+  virtual void expect_answer() const {}
   virtual bool has_room_for(std::uint64_t /*ticket*/, std::size_t /*reply_bytes*/) const { return true; }
   // As Socket::peer_has_closed. It costs a system call.
   virtual bool has_hung_up(Duration /*idle*/) const { return false; }

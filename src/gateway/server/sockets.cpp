@@ -20,7 +20,7 @@ constexpr auto kLongSilence = 200ms;
 
 }  // namespace
 
-class Sockets::Connection final : public net::Stream, public Socket {
+class Sockets::Connection final : public Socket, public net::Stream {
  public:
   Connection(Sockets& sockets, bool to_node)
       : Stream(sockets.loop_, false), fresh_client(!to_node), sockets_(sockets) {}
@@ -66,12 +66,12 @@ class Sockets::Connection final : public net::Stream, public Socket {
   }
 
   SocketUser* user = nullptr;
+  bool answered = false;
+  bool fresh_client;  // Nothing of its input has been consumed.
   std::list<Connection>* list = nullptr;
   std::list<Connection>::iterator place;
   Address node;
   std::optional<std::size_t> turn;  // Which of its name's addresses was dialled, if there are several.
-  bool answered = false;
-  bool fresh_client;  // Nothing of its input has been consumed.
   net::Linger linger;
   bool output_ended = false;
   bool secure = false;  // It is a client with TLS.
@@ -84,6 +84,9 @@ class Sockets::Connection final : public net::Stream, public Socket {
     const std::size_t consumed = user->on_input(bytes);
     fresh_client &= consumed == 0;
     return consumed;
+  }
+  void on_preview(std::string_view /*bytes*/) override {
+    if (user != nullptr) user->on_preview();
   }
   std::size_t serve_http(std::string_view bytes) {
     const std::optional<std::string> response = sockets_.serve_http_(bytes);
