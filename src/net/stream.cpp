@@ -50,6 +50,19 @@ void Stream::close() {
   consumed_ = sent_ = released_ = 0;
 }
 
+bool Stream::is_still() const {
+  return paused_ && loan_ == nullptr && !(loop_.uring_ && loop_.uring_->is_reading(*this));
+}
+
+os::Fd Stream::detach(std::string& backlog) {
+  backlog = in_.view().substr(consumed_);
+  loop_.forget(fd());
+  if (loop_.uring_) loop_.uring_->forget(*this);
+  os::Fd socket = std::move(socket_);
+  close();
+  return socket;
+}
+
 void Stream::fail(int error) {
   if (!socket_) return;
   error_ = static_cast<std::uint8_t>(error);

@@ -27,6 +27,10 @@ class Stream : Watcher {
   void open(os::Fd socket, std::unique_ptr<TlsSession> tls);
   // Closes the socket and frees the buffers. No callback follows.
   void close();
+  // It is paused, and no further input is on its way from the socket.
+  bool is_still() const;
+  // For one that is still, and has no TLS or unsent output: closes it, but gives its socket and its backlog.
+  os::Fd detach(std::string& backlog);
   bool is_open() const { return static_cast<bool>(socket_); }
   int fd() const { return socket_.get(); }
 
@@ -73,6 +77,8 @@ class Stream : Watcher {
   virtual void on_tls_failure(std::string_view /*reason*/) {}
 
   void fail(int error = 0);
+  // Input from the socket, or with no bytes its end.
+  void received(std::string_view bytes);
   // In on_broken: the errno that broke it, or zero if it ended in another way.
   int error() const { return error_; }
 
@@ -86,7 +92,6 @@ class Stream : Watcher {
   void preview(std::string_view bytes) {
     if (in_.empty() && !tls_) on_preview(bytes);
   }
-  void received(std::string_view bytes);
   void deliver(std::string_view bytes);
   std::size_t offer(std::string_view bytes);
   void queue_output();
