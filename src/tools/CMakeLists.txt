@@ -5,3 +5,6 @@ set_target_properties(slow_sync PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${
 
 add_executable(floor_server ${PROJECT_SOURCE_DIR}/bench/floor_server.cpp)
 target_link_libraries(floor_server quorate_resp quorate_os)
+
+add_executable(flood_client ${PROJECT_SOURCE_DIR}/bench/flood_client.cpp)
+target_link_libraries(flood_client quorate_resp quorate_os)
