@@ -101,6 +101,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes with OOM"
 
+      - alert: QuorateShedding
+        expr: |
+          increase(quorate_requests_shed_total[2m]) > 0
+            or (quorate_requests_shed_total unless quorate_requests_shed_total offset 2m)
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} is overloaded, and sheds requests of the user {{ $labels.user }}"
+
       - alert: QuorateConfirmationSlow
         expr: histogram_quantile(0.99, rate(quorate_confirmation_wait_seconds_bucket[5m])) > 0.05
         for: 10m

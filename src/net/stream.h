@@ -53,6 +53,7 @@ class Stream : Watcher {
   // Both count bytes of the socket, so that input which TLS has yet to decrypt has its exact place.
   // For on_input: where the input stands once it has consumed that much. It may not go back.
   std::uint64_t position_after(std::size_t consumed);
+  std::uint64_t taken_in() const { return all_received_; }
   // Where the input ends that has reached this machine.
   std::uint64_t arrived() const { return all_received_ + unread(); }
   std::size_t unread() const;  // The part of it that the stream has not taken in.

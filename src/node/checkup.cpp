@@ -62,6 +62,7 @@ bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
 
 void Checkup::run(const Figures& node, Instant now) {
   check_limits(node, now);
+  check_overload(node, now);
   check_copy(node, now);
   check_clock(node);
   if (node.copy.status.phase != replication::Status::Phase::kLoading && !node.copy.status.disk_failing)
@@ -114,9 +115,21 @@ void Checkup::check_limits(const Figures& node, Instant now) {
   health_.set("clients", rejected_.grew(node.stats.connections_rejected, now)
                              ? "has reached its limit of connections, and refuses new ones"
                              : "");
-  health_.set("client-memory", shed_.grew(node.stats.clients_closed_for_memory, now)
+  health_.set("client-memory", closed_for_memory_.grew(node.stats.clients_closed_for_memory, now)
                                    ? "closes clients whose buffers outgrow its limits"
                                    : "");
+}
+
+void Checkup::check_overload(const Figures& node, Instant now) {
+  std::vector<std::string_view> users;
+  for (const auto& [user, count] : node.stats.requests_shed) {
+    if (shed_[user].grew(count, now)) users.push_back(user);
+  }
+  health_.set("overload",
+              users.empty() || node.view == nullptr
+                  ? ""
+                  : fmt::format("is overloaded, so shard {} sheds requests of the user{} {}",
+                                node.view->shard.value, users.size() > 1 ? "s" : "", fmt::join(users, ", ")));
 }
 
 void Checkup::check_clock(const Figures& node) {

@@ -30,6 +30,7 @@ class Checkup {
   };
 
   void check_limits(const Figures& node, Instant now);
+  void check_overload(const Figures& node, Instant now);
   void check_copy(const Figures& node, Instant now);
   void check_clock(const Figures& node);
   void publish(const Figures& node);
@@ -40,7 +41,8 @@ class Checkup {
   cluster::Vitals published_;
   Recent out_of_memory_;
   Recent rejected_;
-  Recent shed_;
+  Recent closed_for_memory_;
+  std::map<std::string, Recent> shed_;  // By user.
   Recent failed_snapshots_;
   std::chrono::seconds clock_error_{};  // As last reported.
 };

@@ -86,6 +86,7 @@ enum class Reason : std::uint8_t {
   kMachineFull,
   kOperatorUnproven,
   kTimeUnknown,
+  kOverloaded,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -242,6 +243,7 @@ inline constexpr RefusalRow kRefusals[] = {
     {kTimeUnknown, kKeys, Ran::kNo, Remedy::kRetry,
      "TRYAGAIN The command reads or sets a deadline, and this host's clock is unchecked; start another host, "
      "or see quorate trust-clock"},
+    {kOverloaded, kConnection, Ran::kNo, Remedy::kRetry, "TRYAGAIN The shard is overloaded"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

@@ -76,6 +76,10 @@ class Replies {
   // messages (S6).
   void abandon(const std::function<Refusal(Client&, std::optional<Slot>)>& refuse);
 
+  // How much of the stream held replies wait for.
+  std::uint64_t awaited_bytes() const {
+    return std::max(latest_.durable, progress_.durable) - progress_.durable;
+  }
   bool empty() const { return for_round_.empty() && for_disk_.empty() && messages_.empty(); }
 
  private:

@@ -217,6 +217,7 @@ CASES = {
         {"memory_limit_bytes": "100x60"},
     ),
     "OutOfMemory": ({'errors_total{code="ERR"}': "0+9x60"}, {'errors_total{code="OOM"}': "0+1x60"}),
+    "Shedding": ({'requests_shed_total{user="a"}': "9x60"}, {'requests_shed_total{user="b"}': "_x59 9 9"}),
     "ConfirmationSlow": (
         {f'confirmation_wait_seconds_bucket{{le="{le}"}}': "0+100x60" for le in ("0.01", "1", "+Inf")},
         {'confirmation_wait_seconds_bucket{le="0.01"}': "0+90x60"},

@@ -39,6 +39,7 @@ Verdict Checks::judge(const Offer& offer) {
   return first_objection<&Checks::check_output,
                          &Checks::check_protocol,
                          &Checks::check_quota,
+                         &Checks::check_overload,
                          &Checks::check_withheld_messages,
                          &Checks::check_held_messages,
                          &Checks::check_publishing_order,
@@ -73,6 +74,20 @@ inline Verdict Checks::check_quota(const Offer& offer) {
     return Run{};
   ++stats_.connections_rejected;
   return Refuse{.reason = Reason::kNoSeat, .hangs_up = true};
+}
+
+// All the work in a stretch of input is refused, so none of it overtakes. What sets the connection up still
+// runs, since the requests behind the stretch rely on it. A transaction is refused whole, at its EXEC.
+inline Verdict Checks::check_overload(const Offer& offer) {
+  Connection& client = offer.client;
+  if (!client.is_being_shed()) [[likely]]
+    return Run{};
+  const bool is_work = offer.need.confirmed() || (offer.has(commands::kPublishes) && !client.in_multi);
+  if (!is_work || offer.has(commands::kAdmin) || client.blocked || (offer.need.repeats && !offer.writes()))
+    return Run{};
+  client.waiting_since = kNever;
+  client.doubted |= offer.need.repeats;
+  return Refuse{offer.need.repeats ? Reason::kUnconfirmedWrite : Reason::kOverloaded};
 }
 
 // While a subscriber's messages wait for a check of its login, it must keep that login and its subscriptions.

@@ -214,7 +214,8 @@ Instant Clients::tick(Instant now) {
   if (dropped_.empty()) return due;
   for (std::unique_ptr<Connection>& client : std::exchange(dropped_, {})) {
     end_session(*client);
-    if (client->has_held_replies() || client->listed) dropped_.push_back(std::move(client));
+    if (client->has_held_replies() || client->listed || (client->claim && client->claim->is_waiting()))
+      dropped_.push_back(std::move(client));
   }
   return due;
 }

@@ -14,6 +14,7 @@
 #include "node/clients/hub_waits.h"
 #include "node/imports.h"
 #include "node/live/login_guard.h"
+#include "overload/input_claim.h"
 #include "replication/export.h"
 #include "resp/request_parser.h"
 #include "serving/client.h"
@@ -29,8 +30,8 @@ using LateAnswer = std::function<std::optional<Instant>(resp::Writer& reply, Ins
 struct Connection final : net::Stream, commands::Session, serving::Client {
   enum class State : std::uint8_t {
     kRunning,
-    kYielded,             // It has had its share of this turn.
-    kQueued,              // Its next request is for a large value, and others were waiting.
+    kWoken,               // Its blocking command has ended, amid another client's requests.
+    kQueued,              // It waits for its turn.
     kCongested,           // It has too much output unsent.
     kAwaitingLoginCheck,  // Its next request waits for this node to learn whether its login still stands.
     kBehindMessages,      // Its next request waits until the messages that were held have left.
@@ -50,6 +51,12 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   struct Withheld {
     std::size_t bytes = 0;
     std::deque<std::pair<Instant, std::size_t>> parts;  // Each was ready by that time.
+  };
+  // What is known of a connection that has had to queue.
+  struct Claim : overload::InputClaim {
+    explicit Claim(Connection& client) : client(client) {}
+
+    Connection& client;
   };
   // What few connections need.
   struct Extras {
@@ -78,6 +85,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool ending() const { return state >= State::kClosing; }
   // Whether a replica may pass the request to its primary, rather than redirect or refuse it.
   bool may_forward(const commands::Prepared& request) const;
+  bool is_being_shed() const { return claim && claim->sheds(position); }
   bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
   bool is_of_migration() const { return extras_or_null && !extras_or_null->migration.empty(); }
   std::uint64_t input_end() override;
@@ -111,6 +119,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   std::uint64_t traffic_mark = 0;  // Changes if it sends or takes anything.
   std::uint8_t stalled_checks = 0;
   std::unique_ptr<Extras> extras_or_null;
+  std::unique_ptr<Claim> claim;
 
  private:
   std::size_t on_input(std::string_view bytes) override;

@@ -4,6 +4,7 @@
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
+#include "os/socket.h"
 #include "resp/errors.h"
 
 namespace quorate::node {
@@ -14,15 +15,9 @@ using commands::Prepared;
 using resp::Reason;
 using Status = resp::RequestParser::Status;
 
-constexpr std::size_t kInputPerTurn = 128 << 10;
 constexpr std::size_t kLargestPreview = 512;
 constexpr std::size_t kLargestBrief = 512;
 constexpr std::size_t kMaxTimedTogether = 8;
-constexpr Duration kTimePerClient = 1ms;
-// Past this, other clients wait for the next turn, so that slow commands cannot add up to a stall.
-constexpr Duration kTimePerTurn = 10ms;
-// With this much input waiting on the node, the socket is left unread, which slows the client down.
-constexpr std::size_t kReadAhead = 1 << 20;
 
 }  // namespace
 
@@ -42,7 +37,7 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
 
 void Dispatcher::read_clocks() {
   now_ = os::now();
-  turn_ends_at_ = std::min(turn_ends_at_, now_ + kTimePerTurn);
+  turn_ends_at_ = std::min(turn_ends_at_, now_ + overload::kTimePerRound);
   const bool known = os::knows_cluster_time();
   executor_.set_time(now_, os::cluster_micros(now_), known);
 }
@@ -77,6 +72,14 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
       clients_.admit_to_reserve(client);
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
+    if (client.state == State::kQueued) [[unlikely]] {
+      client.claim->note_backlog(client.position, client.taken_in(), now_);
+      if (&client != in_turn_) join(client);
+    }
+  } else if (client.state == State::kQueued) {
+    client.claim->pressure.note_input({input, client.taken_in()}, os::now());
+    if (client.claim->take_narrowing(scheduler_))
+      os::set_option(client.fd(), SOL_SOCKET, SO_RCVBUF, overload::kNarrowSocket);
   }
   if (client.ending()) consumed = input.size();
   // A congested client is still read, since many write a whole pipeline before they read any reply. So is a
@@ -85,7 +88,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
   const bool read_on =
       (client.state == State::kCongested || client.state == State::kBlocked) && client.authenticated;
   const bool stalled = client.state != State::kRunning && !read_on;
-  client.pause_reading(stalled && input.size() - consumed > (client.authenticated ? kReadAhead : 0));
+  client.pause_reading(stalled &&
+                       input.size() - consumed > (client.authenticated ? overload::kReadAhead : 0));
   if (client.is_open()) clients_.count(client, client.backlog() == 0 ? input.size() - consumed : 0);
   return consumed;
 }
@@ -93,12 +97,22 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
 std::size_t Dispatcher::run_requests(Connection& client, std::string_view input) {
   const resp::RequestLimits limits{.argument_bytes = settings_.largest_request(),
                                    .request_bytes = settings_.largest_request()};
-  const Instant yield_at = std::min(now_ + kTimePerClient, turn_ends_at_);
+  // Writers that have waited go before one that comes just as their hold ends.
+  if (!scheduler_.empty() && !scheduler_.has_next()) scheduler_.hold_writes(now_ < writes_held_until());
+  const Instant yield_at = &client == in_turn_      ? now_ + scheduler_.time_per_turn()
+                           : !scheduler_.has_next() ? std::min(now_ + overload::kTimePerTurn, turn_ends_at_)
+                                                    : now_;
   std::size_t consumed = client.extras_or_null ? std::exchange(client.extras().answered_input, 0) : 0;
   client.position = client.position_after(consumed);
   while (consumed < input.size()) {
+    const bool shedding = client.is_being_shed();
+    if (shedding && now_ + overload::time_to_move(consumed) < yield_at) [[unlikely]] {
+      if (const std::size_t end = refuse_plain_requests(client, input, consumed);
+          std::exchange(consumed, end) != end)
+        continue;
+    }
     // A stranger's limits may change with each request.
-    const std::size_t most = client.authenticated ? kBatch : 1;
+    const std::size_t most = client.authenticated && now_ < yield_at && !shedding ? kBatch : 1;
     std::size_t count = 0;
     Status status = Status::kComplete;
     for (std::size_t at = consumed; count < most && at < input.size(); at += requests_[count++].size) {
@@ -111,16 +125,18 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
     for (std::size_t i = 0; i < count; ++i) {
       timed_with_next_ = i + 1 < count && prepared_[i + 1].command == prepared_[i].command &&
                          (i + 1) % kMaxTimedTogether != 0 && requests_[i].size <= kLargestBrief;
-      if (!requests_[i].args.empty() && must_queue(client, prepared_[i])) [[unlikely]] {
-        enqueue(client);
-      } else if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
-        wait(client, State::kYielded);
+      if (now_ + overload::time_to_move(consumed) >= yield_at ||
+          (!scheduler_.empty() && &client != in_turn_ && !requests_[i].args.empty() &&
+           writes(client, prepared_[i]))) [[unlikely]] {
+        enqueue(client, requests_[i].args.empty() ? nullptr : &prepared_[i]);
       } else if (!requests_[i].args.empty() && client.may_forward(prepared_[i]) &&
                  forwards(client, prepared_[i], input.substr(consumed), requests_[i].size)) {
         // The requests stay in the input until the primary has answered them.
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
         consumed += requests_[i].size;
         client.position = client.position_after(consumed);
+        if (shedding) [[unlikely]]
+          client.claim->pass(client.position, client.in_multi, [&] { return client.arrived(); });
         run_woken();
       }
       if (client.state != State::kRunning) {
@@ -158,7 +174,10 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   } else if (const auto* const refusal = std::get_if<Checks::Refuse>(&verdict)) {
     refuse(offer, *refusal);
   } else {
-    wait(client, std::get<Checks::Wait>(verdict).state);
+    const State state = std::get<Checks::Wait>(verdict).state;
+    const bool paced =
+        state == State::kParked && offer.writes() && !client.blocked && now_ < writes_held_until();
+    paced ? enqueue(client, &request) : wait(client, state);
     return false;
   }
   return true;
@@ -232,6 +251,7 @@ void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   if (verdict.hangs_up) return fail(client, text_of(verdict.reason));
   const std::size_t mark = client.out().size();
   const bool may_write = offer.writes() || client.in_multi || verdict.reason == Reason::kBehindRefusedWrite;
+  if (verdict.reason == Reason::kOverloaded) ++stats_.requests_shed[std::string(client.user_name())];
   write_refusal(client, {verdict.reason, offer.need.slot});
   executor_.refused(client, offer.request);
   apply_reply_mode(client, mark);

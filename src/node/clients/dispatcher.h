@@ -1,9 +1,9 @@
 // Takes each connection's requests through the Checks and the executor, in order. dispatcher.cpp has the path
-// of a request, and waiting.cpp the clients that cannot go on.
+// of a request, turns.cpp the clients that wait for the thread's time, and waiting.cpp those that wait for
+// anything else.
 #pragma once
 
 #include <array>
-#include <deque>
 #include <vector>
 
 #include "node/clients/checks.h"
@@ -39,6 +39,8 @@ class Dispatcher {
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
   FirstWrite& first_write() { return first_write_; }
+  // The backlog that comes now is an outage's, and is not shed.
+  void excuse_backlog(Instant now) { scheduler_.excuse(now); }
   Checks& checks() { return checks_; }
 
   // These are safe inside the executor.
@@ -60,7 +62,7 @@ class Dispatcher {
   Instant resume(Instant now);
   // Grows with every command and late answer, either of which may leave replication something to do.
   std::uint64_t work_done() const { return work_done_; }
-  bool has_waiting() const { return !waiting_.empty() || !withheld_.empty(); }
+  bool has_waiting() const { return !waiting_.empty() || !withheld_.empty() || scheduler_.has_next(); }
   std::size_t deferred() const;
 
  private:
@@ -83,13 +85,20 @@ class Dispatcher {
   void apply_reply_mode(Connection& client, std::size_t mark);
   void fail(Connection& client, std::string_view error);
 
+  // `next` is the request at which it stops.
+  void enqueue(Connection& client, const commands::Prepared* next);
+  bool writes(const Connection& client, const commands::Prepared& request);
+  void join(Connection& client);
+  void leave_queue(Connection& client);
+  overload::Claim::Kind kind_of(const Connection& client) const;
+  Instant writes_held_until();
+  Instant run_queued();
+  // Returns how far it has got, from `consumed` on.
+  std::size_t refuse_plain_requests(Connection& client, std::string_view input, std::size_t consumed);
+  void give_turn(Connection& client);
+
   Instant pass_over_waiting();
   Instant release_withheld(Instant now);
-  bool must_queue(const Connection& client, const commands::Prepared& request) const {
-    return (!queued_.empty() || now_ >= turn_ends_at_) && &client != dequeued_ && executor_.is_bulky(request);
-  }
-  void enqueue(Connection& client);
-  void run_queued();
   void wait(Connection& client, State state);
   // Returns when the client is next due, or nothing if it has stopped waiting for this reason.
   std::optional<Instant> poll(Connection& client);
@@ -119,10 +128,10 @@ class Dispatcher {
 
   std::vector<Connection*> waiting_;
   std::vector<Connection*> polled_;
-  // Once a turn has run out of time, requests for large values take turns here, and the others go first.
-  std::deque<Connection*> queued_;
+  overload::Scheduler scheduler_;
+  Instant writes_held_since_ = kNever;
   std::vector<std::uint64_t> withheld_;  // The ids of subscribers whose output waits.
-  const Connection* dequeued_ = nullptr;
+  const Connection* in_turn_ = nullptr;
   Instant next_pass_{};
   std::size_t hub_waits_ = 0;  // Of the running command.
   std::size_t hub_bytes_ = 0;

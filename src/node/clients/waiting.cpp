@@ -7,6 +7,7 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kAnswerAfterHangUp = 1s;
+constexpr Duration kOutage = 250ms;  // At a closed gate.
 constexpr Duration kPatienceAtClose = 10s;
 constexpr Duration kAskAboutLoginsEvery = 5ms;
 // With many clients waiting, passes over them are spaced out to take a small share of the thread's time.
@@ -16,6 +17,7 @@ constexpr std::size_t kFewClients = 256;
 }  // namespace
 
 void Dispatcher::wait(Connection& client, State state) {
+  leave_queue(client);
   client.state = state;
   if (state == State::kCongested || state == State::kClosing) client.turn_after_writes();
   if (!std::exchange(client.listed, true)) waiting_.push_back(&client);
@@ -50,12 +52,19 @@ void Dispatcher::finish(Connection& client) {
 }
 
 void Dispatcher::on_end_of_input(Connection& client) {
+  if (client.state == State::kQueued && scheduler_.note_hang_up(*client.claim, os::now())) {
+    leave_queue(client);
+    client.claim->shed(client.position, client.arrived(), os::now());
+    give_turn(client);
+    if (client.state == State::kQueued) join(client);
+  }
   if (client.state != State::kRunning && client.state != State::kBlocked) return;
   finish(client);
   clients_.end_session(client);
 }
 
 void Dispatcher::on_broken(Connection& client) {
+  leave_queue(client);
   clients_.drop(client);
   clients_.end_session(client);
 }
@@ -68,11 +77,8 @@ Instant Dispatcher::resume(Instant now) {
   run_woken();
   Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
   if (!withheld_.empty()) due = std::min(due, release_withheld(now));
-  if (!queued_.empty()) {
-    run_queued();
-    if (!queued_.empty()) on_backlog(now_);
-    due = now;
-  }
+  if (!scheduler_.empty()) due = std::min(due, run_queued());
+  if (scheduler_.empty() && writes_held_since_ != kNever) writes_held_until();
   turn_ends_at_ = kNever;
   return std::min(due, executor_.next_timeout());
 }
@@ -104,26 +110,6 @@ Instant Dispatcher::release_withheld(Instant now) {
   return withheld_.empty() ? kNever : now + kAskAboutLoginsEvery;
 }
 
-void Dispatcher::enqueue(Connection& client) {
-  client.state = State::kQueued;
-  client.listed = true;
-  queued_.push_back(&client);
-}
-
-// They get a turn's time of their own, so that neither kind of request can starve the other.
-void Dispatcher::run_queued() {
-  turn_ends_at_ = kNever;
-  read_clocks();
-  for (std::size_t left = queued_.size(); left > 0 && now_ < turn_ends_at_; --left) {
-    Connection& client = *queued_.front();
-    queued_.pop_front();
-    client.listed = false;
-    dequeued_ = &client;
-    client.state == State::kQueued ? go_on(client) : wait(client, client.state);
-    dequeued_ = nullptr;
-  }
-}
-
 Instant Dispatcher::pass_over_waiting() {
   read_clocks();
   Instant due = kNever;
@@ -133,15 +119,16 @@ Instant Dispatcher::pass_over_waiting() {
   for (; next != polled_.end() && now_ < turn_ends_at_; ++next) {
     Connection& client = **next;
     if (const std::optional<Instant> again = poll(client)) {
-      waiting_.push_back(&client);
+      polled_[stayed++] = &client;
       due = std::min(due, *again);
-      ++stayed;
     } else {
       client.listed = false;
       go_on(client);
     }
   }
   if (next != polled_.end()) on_backlog(now_);
+  // Those that have gone on, and wait again, come last.
+  waiting_.insert(waiting_.begin(), polled_.data(), polled_.data() + stayed);
   waiting_.insert(waiting_.begin(), next, polled_.end());
   polled_.clear();
   run_woken();
@@ -185,6 +172,7 @@ std::optional<Instant> Dispatcher::poll_parked(Connection& client) {
     client.state = State::kClosing;
     return poll_closing(client);
   }
+  if (now_ - client.waiting_since > kOutage) scheduler_.excuse(now_);
   const Instant until = service_.admission.hold_until(client, client.need, gate, now_);
   return now_ < until ? std::optional(until) : std::nullopt;
 }
@@ -246,7 +234,7 @@ void Dispatcher::run_blocked(Connection& client) {
   client.state = State::kRunning;
   client.active_at = now_;
   run(client, executor_.blocked_request(client));
-  if (client.state == State::kRunning) wait(client, State::kYielded);
+  if (client.state == State::kRunning) wait(client, State::kWoken);
   if (client.state == State::kBlocked && client.input_ended()) on_end_of_input(client);
 }
 

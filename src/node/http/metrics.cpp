@@ -88,6 +88,11 @@ void add_clients(Exposition& out, const Figures& node) {
           stats.reads_forwarded);
   out.add("requests_redirected_total", "Requests answered with MOVED.", stats.redirects);
   out.add("requests_refused_total", "Requests refused because their slot was not served.", stats.refusals);
+  out.family("requests_shed_total",
+             "Requests that this node or a gateway refused, since the shard was overloaded.");
+  const std::string shard =
+      label("shard", node.view != nullptr ? std::to_string(node.view->shard.value) : "");
+  for (const auto& [user, count] : stats.requests_shed) out.sample(shard + "," + label("user", user), count);
   out.add("requests_in_doubt_total", "Requests answered with INDOUBT.", stats.in_doubt);
   out.add("published_messages_dropped_total", "PUBLISH messages dropped on a full link.",
           stats.broadcasts_dropped);

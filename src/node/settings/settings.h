@@ -39,6 +39,7 @@ struct Settings {
   Duration slow_margin{};
   Duration hold_time{};
   Duration gather_time{};
+  std::string never_shed;
   Duration leave_timeout{};
   Duration restart_wait{};
   replication::AckAfter ack_after{};

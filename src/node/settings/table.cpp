@@ -66,6 +66,9 @@ constexpr Setting kSettings[] = {
      "The time between a primary's rounds while many independent clients use it, or up to 1.4 times this if "
      "most of them read. A longer one saves processor time, and adds half of itself to replies. 0 for none.",
      kLive},
+    {"never-shed", Text{&S::never_shed, without_list_commas}, "",
+     "Users, separated by spaces, whose requests wait however overloaded their shard is. `*` stands for all.",
+     kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
      "How long SIGTERM waits for a roll without the node, or for a word from any node that stays.", kLive},
     {"restart-wait", Time{&S::restart_wait, 0ms}, "20s",

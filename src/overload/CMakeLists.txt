@@ -1,0 +1,1 @@
+quorate_layer(overload quorate_base)

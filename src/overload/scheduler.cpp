@@ -1,0 +1,197 @@
+#include "overload/scheduler.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/check.h"
+
+namespace quorate::overload {
+namespace {
+
+constexpr Duration kSetAsideAfter = 50ms;
+constexpr Duration kShortTurn = 250us;
+// A client is heavy if it has not caught up after this much time, or after its part of the second figure.
+constexpr Duration kFairTime = 2ms;
+constexpr Duration kFairTimeOfAll = 200ms;
+constexpr Duration kHeavyFor = 3s;
+// Refusing a cheap request costs a good part of running it, so those who are furthest behind get only this
+// share of the time while others can use it. Their input stays unread.
+constexpr int kTimeForEachOfOldest = 32;
+constexpr int kClockRate = 4096;  // So that a short turn among many clients still moves UserQueue::clock.
+constexpr Duration kTendEvery = 10ms;
+constexpr std::size_t kCrowd = 4;
+// So many are more likely a flood than bulk loads. Served one after another, they catch up and show which.
+constexpr std::size_t kCrowdOfHidden = 12;
+constexpr int kTendingsOfCrowd = 3;
+constexpr Duration kCrowdedFor = 1s;
+constexpr Duration kExcusedFor = 3s;
+constexpr Duration kExcusedWhileShrinking = 1s;
+
+}  // namespace
+
+void Scheduler::join(Claim& claim, std::string_view user, Instant now) {
+  QUORATE_CHECK(!claim.is_waiting());
+  const auto known = users_.find(user);
+  UserQueue& queue = known != users_.end() ? known->second : users_[std::string(user)];
+  queue.used = std::max(queue.used, least_used_);
+  claim.pressure_.note_served(now);
+  if (!claim.unfinished) {
+    claim.pressure_.note_caught_up();
+    claim.spent_ = 0us;
+    claim.heavy_ &= now < claim.heavy_at_ + kHeavyFor;
+  } else if (claim.spent_ >= std::min(kFairTime, kFairTimeOfAll / (std::int64_t(waiting_) + 1))) {
+    claim.heavy_ = true;
+    claim.heavy_at_ = now;
+  }
+  put(claim, queue, belongs_aside(claim, queue, now));
+  ++waiting_;
+  writers_ += claim.writes ? 1 : 0;
+}
+
+void Scheduler::leave(Claim& claim) {
+  if (std::exchange(claim.user_, nullptr) == nullptr) return;
+  claim.lane_->erase(claim.place_);
+  --waiting_;
+  writers_ -= claim.writes ? 1 : 0;
+}
+
+void Scheduler::put(Claim& claim, UserQueue& user, bool aside) {
+  claim.user_ = &user;
+  claim.lane_ = aside ? &user.aside : &user.in_turn;
+  claim.place_ = claim.lane_->emplace(aside ? claim.since : user.clock + claim.turn * kClockRate, &claim);
+}
+
+void Scheduler::move(Claim& claim, bool aside) {
+  claim.lane_->erase(claim.place_);
+  put(claim, *claim.user_, aside);
+}
+
+// Clients that hang up and dial again never push. The more of them give up, the shorter the queue is kept.
+bool Scheduler::belongs_aside(const Claim& claim, const UserQueue& user, Instant now) const {
+  const Duration waited = now - claim.since;
+  if (claim.kind != Claim::Kind::kClient || waited < kSetAsideAfter || now < excused_until_) return false;
+  if (claim.heavy_ && is_crowded(now) && claim.pressure_.is_suspect(now)) return true;
+  if (claim.heavy_ && hidden_ >= kCrowdOfHidden && claim.pressure_.is_hidden(now)) return true;
+  return user.gave_up >= std::int64_t{kCrowd} && claim.turn >= kShortTurn &&
+         waited > user.patience / 2 * user.turns / (user.turns + user.gave_up);
+}
+
+Claim* Scheduler::choose_among(UserQueue& user, Instant now) {
+  while (!user.in_turn.empty() && belongs_aside(*user.in_turn.begin()->second, user, now))
+    move(*user.in_turn.begin()->second, true);
+  const auto first_of = [&](auto&& lane) -> Claim* {
+    for (const auto& [order, claim] : lane) {
+      if (!writes_held_ || !claim->writes) return claim;
+    }
+    return nullptr;
+  };
+  // A suspect gets no turn until it has shown what it is.
+  const auto is_judged = [&](const auto& entry) {
+    return must_shed(*entry.second, now) || !entry.second->pressure_.is_suspect(now);
+  };
+  Claim* claim = user.owed_to_oldest > 0us ? first_of(user.aside | std::views::filter(is_judged)) : nullptr;
+  user.serves_oldest = claim != nullptr;
+  if (claim == nullptr) claim = first_of(user.in_turn);
+  return claim != nullptr ? claim : first_of(user.aside | std::views::reverse);
+}
+
+Claim& Scheduler::next(Instant now) {
+  tend(now);
+  Claim* chosen = nullptr;
+  for (auto& [name, user] : users_) {
+    if (chosen != nullptr && user.used >= chosen->user_->used) continue;
+    if (Claim* const claim = choose_among(user, now)) chosen = claim;
+  }
+  QUORATE_CHECK(chosen != nullptr);
+  serving_ = chosen->user_;
+  if (!writes_held_) least_used_ = serving_->used;
+  if (chosen->lane_ == &serving_->aside) chosen->heavy_at_ = now;
+  leave(*chosen);
+  return *chosen;
+}
+
+Duration Scheduler::time_per_turn() const {
+  return std::clamp(kFairTimeOfAll / (std::int64_t(waiting_) + 1), kShortTurn, kTimePerTurn);
+}
+
+void Scheduler::charge(Claim& claim, Duration took) {
+  UserQueue& user = *serving_;
+  took = std::max(took, 1us);
+  // It falls slowly, since a new connection's greetings say little of what will follow.
+  claim.turn += (took - claim.turn) / (took > claim.turn ? 2 : 8);
+  claim.spent_ += took;
+  user.used += took;
+  ++user.turns;
+  user.owed_to_oldest =
+      std::min(user.owed_to_oldest, 0us) + (user.serves_oldest ? -took * kTimeForEachOfOldest : took);
+  user.clock += took * kClockRate / (std::ssize(user.in_turn) + 1);
+  // Turns may be longer than expected, and a much shorter one must still get ahead of them.
+  if (!user.in_turn.empty())
+    user.clock = std::min(user.clock, user.in_turn.begin()->first - took * kClockRate / 2);
+}
+
+bool Scheduler::must_shed(const Claim& claim, Instant now, Duration after) const {
+  if (claim.kind == Claim::Kind::kExempt || now < claim.since + after || !is_crowded(now)) return false;
+  return claim.kind == Claim::Kind::kGateway || (claim.heavy_ && claim.pressure_.is_open_loop());
+}
+
+// One that closes its end right behind its requests still wants them run.
+bool Scheduler::note_hang_up(const Claim& claim, Instant now) {
+  const Duration waited = now - claim.pressure_.active_at();
+  if (claim.kind != Claim::Kind::kClient || !claim.is_waiting() || waited < kShedAfter) return false;
+  UserQueue& user = *claim.user_;
+  user.patience += (waited - user.patience) / ++user.gave_up;
+  return user.gave_up >= std::int64_t{kCrowd};
+}
+
+void Scheduler::excuse(Instant now) {
+  excused_until_ = now + kExcusedFor;
+  excused_backlog_ = 0;
+}
+
+void Scheduler::note_crowd(Instant now) { crowded_until_ = now + kCrowdedFor; }
+
+void Scheduler::judge_excuse(std::size_t backlog, Instant now) {
+  if (now >= excused_until_) return;
+  if (now + kExcusedWhileShrinking < excused_until_) {
+    excused_backlog_ = backlog;
+  } else if (backlog < excused_backlog_ - excused_backlog_ / 32) {
+    excused_backlog_ = backlog;
+    excused_until_ = now + kExcusedWhileShrinking;
+  }
+}
+
+void Scheduler::tend(Instant now) {
+  if (now < next_tending_) return;
+  if (now > next_tending_ + kCrowdedFor) crowded_tendings_ = 0;
+  next_tending_ = now + kTendEvery + Duration(waiting_);
+  const std::int64_t halvings = std::min<std::int64_t>((now - halved_at_) / 1s, 62);
+  if (halvings > 0) halved_at_ = now;
+  std::size_t pushing = 0;
+  std::size_t hidden = 0;
+  std::size_t backlog = 0;
+  for (auto& [key, user] : users_) {
+    user.turns >>= halvings;
+    user.gave_up >>= halvings;
+    for (auto next = user.aside.begin(); next != user.aside.end();) {
+      if (Claim& claim = *next++->second; !belongs_aside(claim, user, now)) move(claim, false);
+    }
+    for (const Claim::Lane* const lane : {&user.in_turn, &user.aside}) {
+      for (const auto& [order, claim] : *lane) {
+        backlog += claim->pressure_.backlog();
+        hidden += claim->pressure_.is_hidden(now) ? 1 : 0;
+        pushing += claim->kind == Claim::Kind::kGateway
+                       ? claim->unfinished || now >= claim->since + kSetAsideAfter
+                       : claim->heavy_ && claim->pressure_.is_suspect(now);
+      }
+    }
+  }
+  std::erase_if(users_, [](const auto& entry) { return entry.second.empty() && entry.second.turns == 0; });
+  hidden_ = hidden;
+  crowded_tendings_ = pushing >= kCrowd ? std::min(crowded_tendings_ + 1, kTendingsOfCrowd) : 0;
+  if (crowded_tendings_ >= (now < crowded_until_ ? 1 : kTendingsOfCrowd)) note_crowd(now);
+  judge_excuse(backlog, now);
+}
+
+}  // namespace quorate::overload

@@ -1,0 +1,168 @@
+"""A flooded shard sheds the requests of open loops, and keeps every promise as it does."""
+
+import contextlib
+import itertools
+import queue
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import Error, wait_until
+
+SHED = "TRYAGAIN The shard is overloaded"
+SLOW_PUSH = "local stop = os.clock() + 0.004 while os.clock() < stop do end return redis.call('rpush', KEYS[1], ARGV[1])"
+USERS = ("flood", "fares")
+
+
+def slow_push(key, value):
+    return ("EVAL", SLOW_PUSH, 1, key, value)
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(shards=1)
+    for user in USERS:
+        assert cluster.primary().call("ACL", "SETUSER", user, "on", ">secret", "~*", "&*", "+@all") == "OK"
+    return cluster
+
+
+@pytest.fixture(params=["node"])
+def server(request, cluster):
+    return cluster.add_gateway() if request.param == "gateway" else cluster.primary()
+
+
+def log_in(server, user):
+    connection = server.connect(90)
+    assert connection.call("AUTH", user, "secret") == "OK"
+    return connection
+
+
+class Flood:
+    """Each connection sends batch(key, number) at a steady pace, which is twice what the shard can run."""
+
+    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=8):
+        self.batch, self.period = batch, connections * 0.002
+        self.connections = {f"list{n}": log_in(server, "flood") for n in range(connections)}
+        self.replies = {key: [] for key in self.connections}  # A list for each batch.
+        self.over = threading.Event()
+        self.pool = ThreadPoolExecutor(2 * connections)
+
+    def __enter__(self):
+        sizes = {key: queue.SimpleQueue() for key in self.connections}
+        self.tasks = [
+            self.pool.submit(task, key, sizes[key]) for key in sizes for task in (self.send, self.read)
+        ]
+        return self
+
+    def __exit__(self, *_):
+        self.over.set()
+        self.pool.shutdown()
+        for connection in self.connections.values():
+            connection.close()
+        for task in self.tasks:
+            task.result()
+
+    def send(self, key, sizes):
+        try:
+            for number in itertools.takewhile(lambda _: not self.over.wait(self.period), itertools.count()):
+                batch = self.batch(key, number)
+                self.connections[key].send(*batch)
+                sizes.put(len(batch))
+        finally:
+            sizes.put(0)
+
+    def read(self, key, sizes):
+        while size := sizes.get():
+            self.replies[key].append([self.connections[key].read() for _ in range(size)])
+
+    def errors(self):
+        replies = (reply for batches in self.replies.values() for batch in list(batches) for reply in batch)
+        return [reply for reply in replies if isinstance(reply, Error)]
+
+    def wait_for_shedding(self, count=200):
+        wait_until(lambda: len(self.errors()) >= count, "requests to be shed", 20)
+
+
+def outlast_the_first_election():
+    """A new primary takes any backlog for that of a failover."""
+    time.sleep(3)
+
+
+def test_a_shed_request_has_not_run_and_nothing_behind_it_overtakes_it(cluster, server):
+    def batch(key, n):
+        inner = [("RPUSH", key, f"{n}b"), ("RPUSH", key, f"{n}c")]
+        return [slow_push(key, f"{n}a"), ("MULTI",), *inner, ("EXEC",), ("RPUSH", key, f"{n}d")]
+
+    with Flood(server, batch) as flood:
+        flood.wait_for_shedding(1000)
+    assert set(flood.errors()) == {SHED}
+    for key, batches in flood.replies.items():
+        expected = []
+        for n, (first, *queueing, transaction, last) in enumerate(batches):
+            ran = [reply != SHED for reply in (first, transaction, transaction, last)]
+            assert queueing == ["OK", "QUEUED", "QUEUED"] and ran == sorted(ran, reverse=True)
+            expected += [f"{n}{part}" for part in itertools.compress("abcd", ran)]
+        assert cluster.call("LRANGE", key, 0, -1) == expected
+
+
+def test_a_repeat_under_once_is_never_shed(cluster, server):
+    def batch(key, n):
+        return [slow_push(key, n), ("ONCE", f"{{{key}}}token", 600_000, "INCR", f"{{{key}}}count")]
+
+    flood = Flood(server, batch)
+    for key, connection in flood.connections.items():
+        assert connection.call(*batch(key, 0)[1]) == 1
+    with flood:
+        flood.wait_for_shedding()
+    assert {repeat for batches in flood.replies.values() for _, repeat in batches} == {1}
+
+
+def test_only_the_flood_is_shed_and_status_names_its_shard_and_user(cluster, server):
+    def light(user):
+        with log_in(server, user) as client:
+            for _ in range(50):
+                client.send(("INCR", user))
+                time.sleep(0.02)
+            return [client.read() for _ in range(50)]
+
+    def closed_loop(key):
+        with log_in(server, "flood") as client:
+            return [client.call(*slow_push(key, n)) for n in range(50)]
+
+    def bulk_load(key):
+        with log_in(server, "flood") as client:
+            return client.pipeline(slow_push(key, "x" * 50_000) for _ in range(50))
+
+    primary, epoch = cluster.primary(), cluster.shard()["epoch"]
+    with Flood(server) as flood, ThreadPoolExecutor(4) as pool:
+        flood.wait_for_shedding()
+        others = [(light, "fares"), (light, "flood"), (closed_loop, "closed"), (bulk_load, "bulk")]
+        for task in [pool.submit(*other) for other in others]:
+            assert task.result() == list(range(1, 51))
+        named = "shard 0 sheds requests of the user flood"
+        wait_until(lambda: named in cluster.run("status", cluster.address, check=False).stdout, "status")
+    with urllib.request.urlopen(f"http://{primary.address}/metrics") as page:
+        shed = [
+            line for line in page.read().decode().splitlines() if line.startswith("quorate_requests_shed")
+        ]
+    assert [line.split()[0] for line in shed] == ['quorate_requests_shed_total{shard="0",user="flood"}']
+    assert cluster.shard()["epoch"] == epoch and len(cluster.copies()) == 3
+
+
+def test_a_loader_that_outruns_the_shard_by_itself_is_only_slowed(server):
+    outlast_the_first_election()
+    with Flood(server, connections=2) as loader:
+        time.sleep(1.5)
+    assert loader.errors() == []
+
+
+def test_an_exempt_user_waits(cluster, server):
+    assert cluster.primary().call("CONFIG", "SET", "never-shed", "other, flood") == "OK"
+    outlast_the_first_election()
+    with Flood(server) as flood:
+        time.sleep(1.5)
+        assert flood.errors() == []
+        assert cluster.primary().call("CONFIG", "SET", "never-shed", "other") == "OK"
+        flood.wait_for_shedding()
