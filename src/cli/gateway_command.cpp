@@ -31,6 +31,7 @@ struct GatewayOptions {
   unsigned max_clients = 65000;
   std::string io = "auto";
   std::string io_threads = "auto";
+  bool take_over = false;
 };
 
 void require(bool met, const std::string& otherwise) {
@@ -49,6 +50,7 @@ gateway::Settings settings_from(const GatewayOptions& options) {
     require(settings.io_threads && settings.io_threads <= net::IoThreads::kMost,
             fmt::format("--io-threads must be auto, or a number up to {}", net::IoThreads::kMost));
   }
+  settings.take_over = options.take_over;
   gateway::Options& core = settings.core;
   core.max_clients = options.max_clients;
   for (const std::string& list : options.join) {
@@ -97,6 +99,8 @@ Action define_gateway(Arguments& arguments) {
   arguments.optional("--port", options->port, "The port for clients, or 0 for none");
   arguments.optional("--bind", options->bind, "The address to listen on");
   arguments.optional("--unix-socket", options->unix_socket, "Also listen on a Unix socket at this path");
+  arguments.flag("--take-over", options->take_over,
+                 "Replace the gateway that listens there, and take its clients");
   arguments.optional("--announce", options->announce,
                      "HOST or HOST:PORT that cluster clients are told to use");
   arguments

@@ -29,6 +29,7 @@ class Gateway {
   const Stats& stats() const { return stats_; }
   const ShardMap& map() const { return map_; }
   const Clients& clients() const { return clients_; }
+  Clients& clients() { return clients_; }
   Forwarder& forwarder() { return forwarder_; }
   std::size_t links() const { return dialler_.open_links.size(); }
   std::size_t logins_being_checked() const { return logins_.being_checked(); }

@@ -75,6 +75,8 @@ struct Call {
 
 inline constexpr std::string_view kCrossSlot = text_of(resp::Reason::kCrossSlot);
 inline constexpr std::string_view kNoOwner = "TRYAGAIN The gateway knows of no shard for some slots";
+// A node has given up on an older message.
+inline constexpr Duration kLongestDelivery = 6s;
 
 void append_bulks(std::string& out, Args args);
 

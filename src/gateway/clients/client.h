@@ -45,6 +45,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     kRecords,  // All clients together have too many requests under way for one with many parts.
     kVerdict,  // On `candidate`.
     kMap,      // A newer one than `map_seen`, until `map_awaited_until`.
+    kLeaving,  // For the gateway that has replaced this one.
   };
   struct Gather {
     std::vector<std::string> parts;
@@ -97,6 +98,10 @@ struct Client final : SocketUser, Origin, Subscriber::User {
 
   bool subscribed() const { return subscriber && !subscriber->empty(); }
   bool quiet() const { return requests() == 0 && !subscribing; }
+  // What it has begun needs further requests, or a further run of one that was put off.
+  bool is_amid_commands() const {
+    return transaction || watches || candidate || fan_out || confirming || stream_ids;
+  }
   std::size_t memory() const;
   void extend_unawareness();
 
@@ -126,6 +131,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool input_ended = false;  // It is closing once it has no whole request left.
   bool closed = false;
   bool admitted = false;          // It counts towards the most clients.
+  bool leaving = false;           // It begins nothing new, so that a Handover can pass it on.
   bool doomed = false;            // It is closed in the next turn.
   bool blocking = false;          // Its last request was a blocking command.
   std::optional<Slot> sole_slot;  // Of its requests in flight, if they all have the same.

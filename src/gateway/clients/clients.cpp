@@ -28,16 +28,34 @@ SocketUser& Clients::add(Socket& socket, Endpoints endpoints) {
   return client;
 }
 
+void Clients::take_in(Client& client, std::uint64_t id) {
+  if (id <= last_id_ && !clients_.contains(id)) {
+    auto entry = clients_.extract(client.id);
+    entry.key() = client.id = id;
+    clients_.insert(std::move(entry));
+  }
+  if (!client.admitted) admit(client);
+  if (draining_) drain(client);
+}
+
+void Clients::stay(Client& client) {
+  client.leaving = false;
+  look_again(client);
+}
+
 void Clients::drain() {
   draining_ = true;
   for (const auto& [id, client] : clients_) {
-    if (client->socket == nullptr) continue;
-    client->socket->pause_input(true);
-    client->input_ended = true;
-    client->active_at = parts_.dialler.host.now();
-    parts_.forwarder.unblock(*client);
-    look_again(*client);
+    if (client->socket != nullptr) drain(*client);
   }
+}
+
+void Clients::drain(Client& client) {
+  client.socket->pause_input(true);
+  client.input_ended = true;
+  client.active_at = parts_.dialler.host.now();
+  parts_.forwarder.unblock(client);
+  look_again(client);
 }
 
 void Clients::close_subscribers() {
@@ -72,6 +90,8 @@ bool Clients::must_wait(Client& client) const {
   if (is_slow_reader(client)) {
     client.wait = Wait::kReader;
     client.socket->turn_when_written();
+  } else if (client.leaving && !client.is_amid_commands()) {
+    client.wait = Wait::kLeaving;
   } else if (!has_room(client)) {
     client.wait = Wait::kRoom;
   }
@@ -92,6 +112,8 @@ bool Clients::wait_is_over(Client& client) {
       return parts_.map.version() != client.map_seen || parts_.dialler.host.now() >= client.map_awaited_until;
     case Wait::kVerdict:
       return parts_.logins.judge(client.candidate, client.candidate_since);
+    case Wait::kLeaving:
+      return !client.leaving || client.is_amid_commands();
     case Wait::kNone:
       break;
   }

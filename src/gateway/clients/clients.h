@@ -44,7 +44,15 @@ class Clients {
   void close(Client& client);
   void note_subscriber(Client& client) { subscribers_.insert(client.id); }
 
+  // For a Handover.
+  std::uint64_t last_id() const { return last_id_; }
+  void skip_ids_through(std::uint64_t id) { last_id_ = std::max(last_id_, id); }
+  // One that has just been added had this id at another gateway. It is admitted whatever the limit.
+  void take_in(Client& client, std::uint64_t id);
+  void stay(Client& client);
+
  private:
+  void drain(Client& client);
   void admit_or_try(Client& client);
   void admit(Client& client);
   void uncount(Client& client);

@@ -4,9 +4,6 @@
 namespace quorate::gateway {
 namespace {
 
-// A node has given up on an older message.
-constexpr Duration kLongestDelivery = 6s;
-
 // The routes by which one channel may have been published at another shard.
 std::uint8_t rivals_of(Command::Route route) {
   using enum Command::Route;

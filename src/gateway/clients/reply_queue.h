@@ -15,6 +15,10 @@ class ReplyQueue {
  public:
   explicit ReplyQueue(Socket& socket) : socket_(&socket) {}
 
+  // A client that comes from another gateway goes on with its tickets, since they order its messages.
+  Ticket next_ticket() const { return end_; }
+  void start_at(Ticket ticket) { first_ = end_ = ticket; }
+
   // Keeps a place, which must be filled once.
   Ticket reserve() { return end_++; }
   void fill(Ticket ticket, std::string_view reply) {

@@ -33,6 +33,23 @@ ScriptCache::Use* ScriptCache::add(std::string_view user, std::string_view body)
   return &use->second;
 }
 
+void ScriptCache::clear() {
+  by_sha_.clear();
+  by_body_.clear();
+  bytes_ = 0;
+}
+
+void ScriptCache::visit_since(std::uint64_t& edition,
+                              absl::FunctionRef<void(const std::string&, const std::string&)> visit) const {
+  const std::uint64_t seen = std::exchange(edition, edition_);
+  if (seen == edition_) return;
+  for (const auto& [text, script] : by_body_) {
+    for (const auto& [user, use] : script.by_user) {
+      if (use.edition > seen && (use.evaluated || !use.missed.empty())) visit(user, *script.body);
+    }
+  }
+}
+
 ScriptCache::Use* ScriptCache::find(std::string_view user, std::string_view sha) {
   const auto script = by_sha_.find(commands::lower(sha));
   if (script == by_sha_.end()) return nullptr;

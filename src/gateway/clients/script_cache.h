@@ -6,9 +6,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "gateway/core/shard_map.h"
 
@@ -30,12 +32,24 @@ class ScriptCache {
     bool evaluated = false;                  // It has sent the body with EVAL.
     absl::flat_hash_set<ShardIndex> ran_on;  // As their last replies say.
     absl::flat_hash_set<ShardIndex> missed;  // They were down when it sent SCRIPT LOAD.
+    std::uint64_t edition = 0;               // Of the cache, when the gateway came to answer for it.
   };
 
   // Each result lasts until the next call. It is null for a script that is too large, or unknown.
   Use* add(std::string_view user, std::string_view body);
   Use* find(std::string_view user, std::string_view sha);
-  void clear() { *this = {}; }
+  void clear();
+
+  void note_evaluated(Use& use) {
+    if (!std::exchange(use.evaluated, true)) use.edition = ++edition_;
+  }
+  void note_missed(Use& use, ShardIndex shard) {
+    use.missed.insert(shard);
+    use.edition = ++edition_;
+  }
+  // Calls visit(user, body) for what it has come to answer for since `edition`, and brings that up to date.
+  void visit_since(std::uint64_t& edition,
+                   absl::FunctionRef<void(const std::string&, const std::string&)> visit) const;
 
  private:
   struct Script {
@@ -47,6 +61,7 @@ class ScriptCache {
   absl::node_hash_map<absl::string_view, Script> by_body_;
   absl::flat_hash_map<std::string, Script*> by_sha_;
   std::size_t bytes_ = 0;
+  std::uint64_t edition_ = 0;
 };
 
 }  // namespace quorate::gateway

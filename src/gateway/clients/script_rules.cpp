@@ -36,7 +36,7 @@ ScriptCall find_script(Call& call) {
   ScriptCache::Use* const use = script.use =
       script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
   if (use == nullptr) return script;
-  use->evaluated |= !script.by_hash;
+  if (!script.by_hash) cache.note_evaluated(*use);
   script.eval_name = command->has(commands::kWrite) ? "EVAL" : "EVAL_RO";
   const bool sure = !call.client.transaction && call.slot != kNoSlot && use->ran_on.contains(call.shard());
   if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
@@ -116,7 +116,7 @@ void load(Call& call) {
     ScriptCache::Use* const use = call.parts.scripts.add(call.client.login->user, call[2]);
     if ((use == nullptr || !fan_out.left.empty()) && write_first_error(parts, false, reply)) return;
     for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i)
-      is_down(parts[i]) ? void(use->missed.insert(fan_out.shards[i]))
+      is_down(parts[i]) ? call.parts.scripts.note_missed(*use, fan_out.shards[i])
                         : void(use->missed.erase(fan_out.shards[i]));
     reply.raw(answers.front());
   });

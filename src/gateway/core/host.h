@@ -58,6 +58,10 @@ class Socket {
   virtual void offer_input() = 0;
   virtual void pause_input(bool paused) = 0;
 
+  // Whether another gateway could go on with it, and whether it is paused with no input on its way.
+  virtual bool can_be_passed() const = 0;
+  virtual bool is_still() const = 0;
+
   virtual void finish() = 0;  // Closes it once the output has gone.
   virtual void drop() = 0;    // Closes it now.
   // The same, but first tells the client that the gateway is full, if that can be done at once.

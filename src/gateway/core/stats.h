@@ -11,6 +11,7 @@ struct Stats {
   std::uint64_t connections = 0;
   std::uint64_t rejected = 0;
   std::uint64_t clients_closed_for_memory = 0;
+  std::uint64_t clients_passed_on = 0;  // To the gateway that has replaced this one.
   std::uint64_t commands = 0;
   std::uint64_t resends = 0;
   std::uint64_t delayed = 0;  // Requests that met a refusal or a broken link, and were answered all the same.

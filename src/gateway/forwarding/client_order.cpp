@@ -1,5 +1,6 @@
 #include "gateway/forwarding/client_order.h"
 
+#include "base/testing.h"
 #include "gateway/forwarding/formers.h"
 
 namespace quorate::gateway {
@@ -67,6 +68,22 @@ void ClientOrder::take_turn(std::uint64_t ticket, std::uint64_t link, std::uint6
     publishes_on_ = link;
   }
   turn_.number = 2 * ticket + (turn_.may_overtake() || link != publishes_on_ ? 1 : 0);
+}
+
+ClientOrder::Summary ClientOrder::summary(const ShardMap& map) const {
+  Summary summary{{}, turn_, recoveries_ == map.recoveries() ? trail_ : "", map.recoveries() - map.era()};
+  for (const auto& [target, tag] : cancels.tags_) summary.cancels.push_back(tag);
+  return summary;
+}
+
+void ClientOrder::inherit(const ShardMap& map, const Summary& summary, bool same_cluster) {
+  for (const std::string& tag : summary.cancels) {
+    if (tag.size() == sessions::Tag::kSize && !QUORATE_BROKEN("N7_handover"))
+      cancels.add(sessions::Tag::decode(tag.data()));
+  }
+  turn_ = summary.turn;
+  recoveries_ = map.recoveries();
+  if (same_cluster && recoveries_ - map.era() <= summary.latest_recovery) trail_ = summary.trail;
 }
 
 void ClientOrder::keep_trail(std::uint64_t recoveries) {

@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "base/codec.h"
 #include "commands/message.h"
 #include "gateway/forwarding/request.h"
 
@@ -26,6 +27,8 @@ class PendingCancels {
   std::vector<Slot> targets() const;
 
  private:
+  friend class ClientOrder;
+
   std::multimap<Slot, std::string> tags_;
 };
 
@@ -36,6 +39,15 @@ class ClientOrder {
   struct Published {
     Instant at;
     std::uint8_t routes = 0;  // Of Command::Route.
+  };
+
+  // For another gateway. It leaves out `formers` and `published`.
+  struct Summary {
+    std::vector<std::string> cancels;
+    commands::Turn turn;
+    std::string trail;
+    std::uint64_t latest_recovery = 0;  // That the trail has outlived.
+    QUORATE_FIELDS(cancels, turn, trail, latest_recovery)
   };
 
   ClientOrder();
@@ -59,6 +71,8 @@ class ClientOrder {
   void extend_trail(std::string_view of_reply);
   // Another forwarder numbers its links by itself.
   void forget_link() { publishes_on_ = 0; }
+  Summary summary(const ShardMap& map) const;
+  void inherit(const ShardMap& map, const Summary& summary, bool same_cluster);
 
   PendingCancels cancels;
   std::vector<std::unique_ptr<Former>> formers;  // They have the cancels of its earlier logins.

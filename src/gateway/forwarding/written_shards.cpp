@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace quorate::gateway {
+namespace {
+
+// They are on their way from any shard to any other.
+SlotSet slots_without_owner(const ShardMap& map) {
+  SlotSet slots = SlotSet::all();
+  for (const ShardIndex shard : map.active()) slots = slots - map.slots_of(shard);
+  return slots;
+}
+
+}  // namespace
+
+void WrittenShards::Written::include(const Written& other) {
+  std::ranges::transform(replicas, other.replicas, replicas.begin(), std::ranges::min);
+  unsynced_since = std::min(unsynced_since, other.unsynced_since);
+}
 
 void WrittenShards::add(const ShardMap& map, ShardIndex shard, std::uint64_t era, std::int64_t epoch) {
   if (std::exchange(told_, false)) lost_ = false;
@@ -37,15 +52,45 @@ bool WrittenShards::tell_of_loss(const ShardMap& map) {
   return told_ = lost_;
 }
 
+WrittenShards::Summary WrittenShards::summary(const ShardMap& map) {
+  follow(map);
+  Summary summary{.lost = lost_, .told = told_};
+  const SlotSet moving = slots_without_owner(map);
+  for (ShardIndex shard = 0; shard < shards_.size(); ++shard) {
+    const Written& written = shards_[shard];
+    if (written == Written()) continue;
+    if (const SlotSet slots = map.slots_of(shard) | moving; !slots.empty())
+      summary.parts.push_back(
+          {slots.text(), written.replicas[0], written.replicas[1], written.unsynced_since, shard == last_});
+  }
+  return summary;
+}
+
+void WrittenShards::inherit(const ShardMap& map, const Summary& summary, bool same_cluster) {
+  follow(map);
+  lost_ = summary.lost;
+  told_ = summary.told;
+  const SlotSet moving = slots_without_owner(map);
+  for (const Summary::Part& part : summary.parts) {
+    lost_ |= !same_cluster && part.unsynced_since != kAllSynced;
+    const SlotSet slots = parse_slots(part.slots);
+    const bool anywhere = !(slots & moving).empty();
+    for (const ShardIndex shard : map.active()) {
+      if (!anywhere && (slots & map.slots_of(shard)).empty()) continue;
+      shards_[shard].include({{part.in_memory, part.on_disk}, part.unsynced_since});
+      if (part.last) last_ = shard;
+    }
+  }
+  version_seen_ = 0;  // A shard may have been recovered since.
+}
+
 void WrittenShards::follow(const ShardMap& map) {
   if (std::exchange(version_seen_, map.version()) == map.version() && era_ == map.era()) return;
   if (shards_.empty()) moves_seen_ = map.moves().size();
   shards_.resize(map.size());
   for (; moves_seen_ < map.moves().size(); ++moves_seen_) {
     const auto [from, to] = map.moves()[moves_seen_];
-    std::ranges::transform(shards_[to].replicas, shards_[from].replicas, shards_[to].replicas.begin(),
-                           std::ranges::min);
-    shards_[to].unsynced_since = std::min(shards_[to].unsynced_since, shards_[from].unsynced_since);
+    shards_[to].include(shards_[from]);
   }
   const bool new_era = std::exchange(era_, map.era()) != map.era();
   for (ShardIndex shard = 0; shard < shards_.size(); ++shard) {

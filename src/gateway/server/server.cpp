@@ -3,13 +3,15 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <cstdio>
 
 #include "base/log_words.h"
+#include "gateway/server/doors.h"
 #include "gateway/server/site.h"
 #include "gateway/server/sockets.h"
+#include "gateway/server/succession.h"
 #include "net/errands.h"
 #include "net/io_scaler.h"
-#include "net/listener.h"
 #include "os/clock.h"
 #include "os/log.h"
 #include "os/service_manager.h"
@@ -19,8 +21,10 @@
 namespace quorate::gateway {
 namespace {
 
-constexpr auto kClientKeepAlive = 120s;
 constexpr Duration kCheckFilesEvery = 1s;
+// A script may stop the old gateway as soon as the new one serves.
+constexpr Duration kTimeToPassClients = 3s;
+constexpr Duration kTimeForEachClient = 250us;
 constexpr std::size_t kMostOnTrial = 4096;
 
 // Half of the descriptors are for clients, and a sixth each for private links, subscribers' and the others.
@@ -49,40 +53,86 @@ class Server {
     const bool local = settings_.io == net::Io::kAuto && !settings_.unix_socket.empty();
     loop_.choose_io(local ? net::Io::kEpoll : settings_.io);
     loop_.threads().set_count(settings_.io_threads.value_or(0));
-    if (settings_.address) {
-      os::Fd socket = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
-      os::keep_alive(socket.get(), kClientKeepAlive);
-      listen(std::move(socket), true, settings_.address->text());
-    }
-    if (!settings_.unix_socket.empty())
-      listen(os::listen_unix(settings_.unix_socket), false, settings_.unix_socket);
   }
 
   void run() {
-    service_manager_.notify("READY=1");
+    if (settings_.take_over) meet_predecessor();
+    open();
     for (Instant due = turn(); !stopped(); due = turn()) loop_.turn(due);
+    if (replaced_) os::log_info("Passed {} clients to the new gateway", gateway_.stats().clients_passed_on);
     os::log_info("Stopped");
   }
 
  private:
-  void listen(os::Fd socket, bool tcp, std::string_view where) {
-    listeners_.emplace_back(loop_, std::move(socket),
-                            [this, tcp](os::Fd client) { accept(std::move(client), tcp); });
-    os::log_info("Quorate {}: gateway {} {} {}", settings_.core.version, gateway_.id(),
-                 log_words::kIsListening, where);
+  // A gateway that cannot serve must not displace one that can.
+  void meet_predecessor() {
+    os::Fd socket = doors_.meet_predecessor();
+    if (!socket) return;
+    predecessor_.emplace(loop_, std::move(socket), gateway_.clients(),
+                         [this](Sockets::Passed client, const auto& introduce) {
+                           adopt(std::move(client), nullptr, introduce);
+                         });
+    const Instant deadline = os::now() + settings_.core.hold_time;
+    for (Instant due = turn(); !predecessor_ || !predecessor_->is_briefed() || !gateway_.ready();
+         due = turn()) {
+      if (!predecessor_)
+        throw std::runtime_error(
+            "the running gateway has stopped, or is another user's, or is being replaced already");
+      if (os::now() > deadline || signals_seen_ > 0)
+        throw std::runtime_error(predecessor_->is_briefed()
+                                     ? "this gateway reaches no node, so the running one goes on"
+                                     : "the running gateway does not answer");
+      loop_.turn(due);
+    }
   }
 
-  void accept(os::Fd socket, bool tcp) {
-    const bool secure = tcp && settings_.tls_for_clients;
-    auto tls = secure ? settings_.tls_for_clients->accept(settings_.demand_certificates) : nullptr;
+  void open() {
+    doors_.open(predecessor_ ? predecessor_->take_listeners() : std::vector<os::Fd>(),
+                std::bind_front(&Server::accept, this), std::bind_front(&Server::meet_successor, this));
+    service_manager_.notify(predecessor_ ? fmt::format("MAINPID={}\nREADY=1", ::getpid()) : "READY=1");
+    if (predecessor_) predecessor_->report_serving();
+    for (const std::string& where :
+         {settings_.address ? settings_.address->text() : "", settings_.unix_socket}) {
+      if (!where.empty())
+        os::log_info("Quorate {}: gateway {} {} {}", settings_.core.version, gateway_.id(),
+                     log_words::kIsListening, where);
+    }
+    if (!settings_.take_over) return;
+    // The package's unit waits for this line.
+    std::puts("The new gateway is serving");
+    std::fflush(stdout);
+  }
+
+  void meet_successor(os::Fd socket) {
+    if (successor_) return;
+    try {
+      std::vector<os::Fd> listeners = doors_.copies();
+      successor_.emplace(loop_, std::move(socket), gateway_.clients());
+      successor_->offer(std::move(listeners));
+    } catch (const std::system_error& error) {
+      os::log_warning("Cannot be replaced now: {}", error.what());
+    }
+  }
+
+  void accept(os::Fd socket) {
+    const bool secure = settings_.tls_for_clients && os::Endpoint::local_of(socket.get()).family() != AF_UNIX;
+    adopt({std::move(socket)},
+          secure ? settings_.tls_for_clients->accept(settings_.demand_certificates) : nullptr,
+          [](SocketUser& /*client*/) {});
+  }
+
+  void adopt(Sockets::Passed client, std::unique_ptr<net::TlsSession> tls,
+             const std::function<void(SocketUser&)>& introduce) {
     Endpoints endpoints{settings_.unix_socket + ":0", settings_.address.value_or(Address{"127.0.0.1"})};
-    if (tcp) {
-      const os::Endpoint peer = os::Endpoint::peer_of(socket.get());
-      endpoints = {peer.address().text(), os::Endpoint::local_of(socket.get()).address(), !peer.loopback()};
+    if (const os::Endpoint local = os::Endpoint::local_of(client.socket.get()); local.family() != AF_UNIX) {
+      const os::Endpoint peer = os::Endpoint::peer_of(client.socket.get());
+      endpoints = {peer.address().text(), local.address(), !peer.loopback()};
     }
     if (settings_.announce) endpoints.local = *settings_.announce;
-    sockets_.accept(std::move(socket), std::move(tls), [&](Socket& adopted) -> SocketUser& {
-      return gateway_.accept(adopted, std::move(endpoints));
+    sockets_.accept(std::move(client), std::move(tls), [&](Socket& adopted) -> SocketUser& {
+      SocketUser& user = gateway_.accept(adopted, std::move(endpoints));
+      introduce(user);
+      return user;
     });
   }
 
@@ -92,28 +142,57 @@ class Server {
   }
 
   Instant turn() {
-    if (signals_seen_ > 0 && !listeners_.empty()) begin_stopping();
+    const Instant successions_due = tend_successions();
+    if (signals_seen_ > 0 && os::now() >= may_stop_from_ && !std::exchange(stopping_, true)) begin_stopping();
     errands_.finish();
-    Instant due = gateway_.turn();
+    Instant due = std::min(successions_due, gateway_.turn());
     const Instant now = os::now();
     if (now >= next_file_check_) read_files();
     if (!settings_.io_threads) due = std::min(due, scaler_.tick(now, spare_processors_));
-    for (net::Listener& listener : listeners_) due = std::min(due, listener.tick(now));
-    return std::min({due, next_file_check_, sockets_.tick(now), service_manager_.tick(now)});
+    if (is_main_process()) due = std::min(due, service_manager_.tick(now));
+    return std::min({due, next_file_check_, doors_.tick(now), sockets_.tick(now)});
   }
+
+  Instant tend_successions() {
+    Instant due = kNever;
+    if (successor_) {
+      if (replaced_ && gateway_.clients().open() == 0) successor_->wind_up();
+      due = successor_->tick(os::now());
+      if (successor_->is_replaced() && !std::exchange(replaced_, true)) {
+        os::log_info("A new gateway has taken over. This one stops once its {} clients have moved or left",
+                     gateway_.clients().open());
+        doors_.close(false);
+        may_stop_from_ =
+            os::now() + kTimeToPassClients + kTimeForEachClient * std::ssize(gateway_.clients().all());
+      }
+      if (successor_->has_ended() && doors_.is_open())
+        os::log_warning("A gateway began to take over and stopped, so this one goes on");
+      if (successor_->has_ended()) successor_.reset();
+    }
+    if (predecessor_) {
+      if (replaced_ && gateway_.clients().open() == 0) predecessor_->wind_up();
+      due = std::min(due, predecessor_->tick(os::now()));
+      if (predecessor_->has_ended()) predecessor_.reset();
+    }
+    return due;
+  }
+
+  bool is_main_process() const { return !replaced_ && (doors_.is_open() || stopping_); }
 
   void begin_stopping() {
     os::log_info("Stopping, once {} clients have their replies", gateway_.clients().open());
-    service_manager_.notify("STOPPING=1");
-    listeners_.clear();
-    if (!settings_.unix_socket.empty()) ::unlink(settings_.unix_socket.c_str());
+    if (doors_.is_open()) service_manager_.notify("STOPPING=1");
+    doors_.close(!successor_);
+    for (std::optional<Succession>* const succession : {&predecessor_, &successor_}) {
+      if (*succession) (*succession)->wind_up();
+    }
     gateway_.drain();
   }
 
   // A second signal does not wait.
   bool stopped() const {
-    return signals_seen_ > 1 ||
-           (listeners_.empty() && gateway_.clients().open() == 0 && !sockets_.finishing());
+    return signals_seen_ > 1 || (!doors_.is_open() && gateway_.clients().open() == 0 &&
+                                 !sockets_.finishing() && !predecessor_ && !successor_);
   }
 
   // What has changed in the files, and why any of them cannot be used.
@@ -161,7 +240,12 @@ class Server {
   net::ReadWatch signals_;
   Sockets sockets_;
   Gateway gateway_;
-  std::list<net::Listener> listeners_;
+  Doors doors_{loop_, settings_};
+  std::optional<Succession> predecessor_;
+  std::optional<Succession> successor_;
+  bool replaced_ = false;
+  Instant may_stop_from_{};
+  bool stopping_ = false;
   os::ServiceManager service_manager_;
   net::Errands errands_{loop_, "files"};
   net::IoScaler scaler_{loop_.threads()};

@@ -23,6 +23,7 @@ struct Settings {
   bool demand_certificates = false;
   net::Io io = net::Io::kAuto;
   std::optional<unsigned> io_threads;  // None for as many as the load needs.
+  bool take_over = false;              // From the gateway that listens in the same place, if one does.
 };
 
 // It must be the process's only thread so far. Throws std::runtime_error if it cannot listen.

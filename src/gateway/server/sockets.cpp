@@ -15,8 +15,8 @@ namespace {
 
 // So that a link to a machine that has vanished does not pass for a quiet one.
 constexpr auto kLinkKeepAlive = 6s;
-// Closing on unread input would reset the connection and lose replies, so it is read for this long first.
 constexpr auto kLongSilence = 200ms;
+constexpr std::size_t kLargestPassedInput = 4 << 20;
 
 }  // namespace
 
@@ -38,6 +38,8 @@ class Sockets::Connection final : public Socket, public net::Stream {
   std::uint64_t arrived() const override { return Stream::arrived(); }
   void offer_input() override { offer_backlog(); }
   void pause_input(bool paused) override { pause_reading(paused); }
+  bool can_be_passed() const override { return !secure && backlog() <= kLargestPassedInput; }
+  bool is_still() const override { return Stream::is_still(); }
   void finish() override {
     user = nullptr;
     turn_after_writes();
@@ -56,6 +58,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
     drop();
   }
 
+  using Stream::received;
   void move_to(std::list<Connection>& other) {
     other.splice(other.end(), *std::exchange(list, &other), place);
   }
@@ -130,11 +133,20 @@ Sockets::Connection& Sockets::add(bool to_node) {
   return connection;
 }
 
-void Sockets::accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt) {
+void Sockets::accept(Passed client, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt) {
   Connection& connection = add(false);
   connection.secure = tls != nullptr;
-  connection.open(std::move(socket), std::move(tls));
+  connection.open(std::move(client.socket), std::move(tls));
   connection.user = &adopt(connection);
+  if (!client.input.empty()) connection.received(client.input);
+}
+
+Sockets::Passed Sockets::pass(Socket& socket) {
+  auto& connection = static_cast<Connection&>(socket);
+  Passed passed;
+  passed.socket = connection.detach(passed.input);
+  connection.drop();
+  return passed;
 }
 
 Socket& Sockets::dial(const Address& node, SocketUser& user) {

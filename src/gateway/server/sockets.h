@@ -19,12 +19,19 @@ class Sockets final : public Host {
   using ServeHttp = std::function<std::optional<std::string>(std::string_view input)>;
   using Adopt = std::function<SocketUser&(Socket&)>;
 
+  // A client's connection on its way to another gateway.
+  struct Passed {
+    os::Fd socket;
+    std::string input;  // That has been read, and not consumed.
+  };
+
   // `tls` is for links to nodes, and may be null. `patience` is with a client that does not read its last
   // replies.
   Sockets(net::Loop& loop, const net::TlsContext* tls, Duration patience, ServeHttp serve_http);
   ~Sockets();
 
-  void accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt);
+  void accept(Passed client, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt);
+  static Passed pass(Socket& socket);
   // Call it every turn. It returns when it is next due.
   Instant tick(Instant now);
   // Some have replies that are still on their way out.

@@ -1,6 +1,7 @@
 // A gateway's core, on simulated sockets and simulated time.
 #pragma once
 
+#include "gateway/clients/handover.h"
 #include "gateway/gateway.h"
 #include "sim/gateway/cluster.h"
 
@@ -25,6 +26,12 @@ class GatewayProcess final : gateway::Host {
     own.user = &core.accept(own, {});
     return other;
   }
+  // For a connection that was another gateway's.
+  gateway::SocketUser& take_in(Wire& wire) {
+    wire.pass_to([this] { after_event(); });
+    wire.pause_input(false);
+    return *(wire.user = &core.accept(wire, {}));
+  }
   // It reads none of its present sockets until then, and then reads them in any order.
   void stall_until(Instant until) {
     stalled_until_ = until;
@@ -32,18 +39,21 @@ class GatewayProcess final : gateway::Host {
   }
   void turn() {
     if (stage_.now() < stalled_until_) return stage_.after(stalled_until_ - stage_.now(), [this] { turn(); });
-    const Instant due = std::max(core.turn(), stage_.now() + 1us);
+    Duration pause = 1h;
+    for (gateway::Handover* const handover : handovers) pause = std::min(pause, handover->turn());
+    const Instant due = std::clamp(core.turn(), stage_.now() + 1us, stage_.now() + pause);
     if (wakes_at_ > stage_.now() && wakes_at_ <= due) return;
     wakes_at_ = due;
     stage_.after(due - stage_.now(), [this, due] { wakes_at_ == due ? turn() : void(); });
   }
 
  private:
+  // A turn may follow one event or several.
+  void after_event() {
+    stage_.random.chance(0.5) ? turn() : stage_.after(10us, [this] { turn(); });
+  }
   Wire& new_wire(Duration latency) {
-    // A turn may follow one event or several.
-    return *own_wires_.emplace_back(&wires_.emplace_back(stage_, latency, [this] {
-      stage_.random.chance(0.5) ? turn() : stage_.after(10us, [this] { turn(); });
-    }));
+    return *own_wires_.emplace_back(&wires_.emplace_back(stage_, latency, [this] { after_event(); }));
   }
   Instant now() override { return stage_.now(); }
   gateway::Socket& dial(const Address& node, gateway::SocketUser& user) override {
@@ -65,6 +75,7 @@ class GatewayProcess final : gateway::Host {
   Instant wakes_at_ = kNever;
 
  public:
+  std::vector<gateway::Handover*> handovers;
   gateway::Gateway core;
 };
 

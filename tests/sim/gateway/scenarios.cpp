@@ -2,7 +2,7 @@
 
 #include "commands/keys/digest.h"
 #include "sim/gateway/application.h"
-#include "sim/gateway/process.h"
+#include "sim/gateway/replacement.h"
 
 namespace quorate::sim::gateways {
 namespace {
@@ -33,6 +33,8 @@ class Scene {
   }
   void stall(unsigned gateway, Duration time) { gateways_[gateway].stall_until(stage.now() + time); }
   gateway::Forwarder& forwarder(unsigned gateway) { return gateways_[gateway].core.forwarder(); }
+  void replace_first_gateway() { replacement_.emplace(stage, gateways_[0], gateways_[1]); }
+  std::size_t clients_of(unsigned gateway) const { return gateways_[gateway].core.clients().open(); }
   void pass(Duration time) { stage.run_to(stage.now() + time); }
   const resp::Reply& await(const Operation& operation) {
     while (operation.answered_at == kNever) {
@@ -62,6 +64,7 @@ class Scene {
  private:
   const std::vector<std::string> keys_;
   std::deque<GatewayProcess> gateways_;
+  std::optional<Replacement> replacement_;
   std::deque<Application> applications_;
 };
 
@@ -155,6 +158,7 @@ void function_reaches_a_new_shard(Scene& scene) {
 }
 
 // It has a session of its own, so only its client's next write can tell the shard that it must not run.
+template <bool kReplaced>
 void write_in_doubt_arrives_late(Scene& scene) {
   const std::string tag = "{" + scene.key_in(scene.cluster.slots_of(0)) + "}";
   Application& client = scene.connect();
@@ -163,6 +167,7 @@ void write_in_doubt_arrives_late(Scene& scene) {
   scene.cluster.delay_requests(0, 5s);
   scene.cluster.refuse_writes(0, 3s);
   const Operation& early = client.send({"BLMOVE", tag + "from", tag, "LEFT", "RIGHT", "1"});
+  if (kReplaced) scene.pass(1ms), scene.replace_first_gateway();
   scene.pass(4s);
   const resp::Reply& later = scene.call(client, {"RPUSH", tag, "later"});
   scene.pass(2s);
@@ -170,6 +175,40 @@ void write_in_doubt_arrives_late(Scene& scene) {
     throw Violation{"the scenario went another way", early.reply.text};
   if (scene.cluster.read({"LLEN", tag}).integer != 1)
     scene.stage.violate("a write in doubt ran after a later one", tag);
+}
+
+// Its last write is at another shard than the one that is slow to answer.
+void wait_covers_writes_at_the_old_gateway(Scene& scene) {
+  Application& client = scene.connect();
+  for (const unsigned shard : {0, 1})
+    scene.call(client, {"INCR", scene.key_in(scene.cluster.slots_of(shard))});
+  scene.replace_first_gateway();
+  scene.pass(500ms);
+  if (scene.clients_of(1) != 1) throw Violation{"an idle client was not passed on"};
+  scene.call(client, {"BLPOP", scene.key_in(scene.cluster.slots_of(1)), "0.001"});
+  scene.call(scene.connect(1),
+             {"BLPOP", scene.key_in(scene.cluster.slots_of(0)), "0.001"});  // This opens the link.
+  scene.cluster.delay_requests(0, 100ms);
+  const Instant asked_at = scene.stage.now();
+  const resp::Reply& count = scene.call(client, {"WAIT", "0", "0"});
+  if (scene.stage.now() < asked_at + 100ms) scene.stage.violate("WAIT left out a shard", count.describe());
+}
+
+// Nodes and subscribers know one publisher's order only by its turns.
+void publisher_keeps_its_turns_at_the_new_gateway(Scene& scene) {
+  Application& client = scene.connect();
+  scene.call(client, {"PING"});
+  scene.call(client, {"PUBLISH", "news", "before"});
+  scene.replace_first_gateway();
+  while (scene.clients_of(1) == 0 && scene.stage.now() < scene.history.back().answered_at + 10s)
+    scene.pass(50ms);
+  scene.call(client, {"PUBLISH", "news", "after"});
+  while (scene.cluster.messages().size() < 2) scene.pass(10ms);
+  const commands::Turn before = scene.cluster.messages().at("before").turn;
+  const commands::Turn after = scene.cluster.messages().at("after").turn;
+  if (scene.clients_of(1) != 1 || after.publisher != before.publisher || after.number <= before.number ||
+      !after.may_overtake())
+    scene.stage.violate("a publisher lost its turns", std::to_string(after.number));
 }
 
 // A client that talks to forwarders directly.
@@ -230,7 +269,9 @@ Result run_scenarios(std::uint64_t seed, Detail detail) {
   for (const auto scenario :
        {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
         consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
-        function_reaches_a_new_shard, write_in_doubt_arrives_late, client_moves_to_another_forwarder}) {
+        function_reaches_a_new_shard, write_in_doubt_arrives_late<false>, write_in_doubt_arrives_late<true>,
+        wait_covers_writes_at_the_old_gateway, publisher_keeps_its_turns_at_the_new_gateway,
+        client_moves_to_another_forwarder}) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);

@@ -24,6 +24,13 @@ TEST(Gateways, KeepOrderThoughNodesLoseIt) {
   }
 }
 
+TEST(Gateways, KeepEveryRuleWhileOneReplacesTheOther) {
+  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
+    const std::optional<Violation> violation = run_trial(seed, Detail::kSilent, true, true).violation;
+    EXPECT_FALSE(violation) << "seed " << seed << ": " << violation->kind << ": " << violation->detail;
+  }
+}
+
 TEST(Gateways, ReplayExactly) { expect_exact_replay(run_seed); }
 
 class GatewayRule : public ::testing::TestWithParam<std::string> {};

@@ -1,7 +1,7 @@
 #include "sim/gateway/trial.h"
 
 #include "sim/gateway/application.h"
-#include "sim/gateway/process.h"
+#include "sim/gateway/replacement.h"
 
 namespace quorate::sim::gateways {
 namespace {
@@ -25,7 +25,8 @@ class Trial {
     for (int i = 0; i < 2; ++i) gateways_.emplace_back(stage, cluster_, latency_, draw_options());
   }
 
-  void run() {
+  // With `replacing`, clients pass from one gateway to the other and back during the faults.
+  void run(bool replacing) {
     subscribe();
     Application& settler = add_application(gateways_.back());
     settler.stop();
@@ -38,6 +39,7 @@ class Trial {
       stage_.run_to(stage_.now() + stage_.random.between(1us, 2 * gap));
       subscribe();
       strike();
+      if (replacing && stage_.random.chance(0.3)) replace();
     }
     if (stage_.random.chance(0.3)) {
       gateways_.back().core.drain();
@@ -142,6 +144,12 @@ class Trial {
     news_ = &subscriber_->send({"SUBSCRIBE", "news"});
   }
 
+  void replace() {
+    const std::size_t old = replacements_.size() % 2;
+    if (!replacements_.empty()) replacements_.back().end();
+    replacements_.emplace_back(stage_, gateways_[old], gateways_[1 - old]);
+  }
+
   void strike() {
     if (!stage_.random.chance(0.1))
       return cluster_.strike(harsh_ ? kLongestHarshFault : kLongestMildFault, harsh_);
@@ -187,6 +195,7 @@ class Trial {
   Cluster cluster_;
   std::vector<std::string> keys_;
   std::deque<GatewayProcess> gateways_;
+  std::deque<Replacement> replacements_;
   std::deque<Application> applications_;
   Application* subscriber_ = nullptr;
   unsigned feeds_harmed_before_ = 0;
@@ -196,12 +205,12 @@ class Trial {
 
 }  // namespace
 
-Result run_trial(std::uint64_t seed, Detail detail, bool keeps_order) {
+Result run_trial(std::uint64_t seed, Detail detail, bool keeps_order, bool replacing) {
   Stage stage(seed, detail);
   Trial trial(stage, keeps_order && seed % 4 == 0, keeps_order);
   Result result;
   try {
-    trial.run();
+    trial.run(replacing);
   } catch (const Violation& violation) {
     result.violation = violation;
   }

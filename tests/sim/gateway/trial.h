@@ -13,6 +13,7 @@ struct Result {
   std::size_t operations = 0;
 };
 
-Result run_trial(std::uint64_t seed, Detail detail = Detail::kSilent, bool keeps_order = true);
+Result run_trial(std::uint64_t seed, Detail detail = Detail::kSilent, bool keeps_order = true,
+                 bool replacing = false);
 
 }  // namespace quorate::sim::gateways

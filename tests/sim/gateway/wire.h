@@ -21,6 +21,7 @@ class Wire final : public gateway::Socket {
   void stall_until(Instant until) { stalled_until_ = std::max(stalled_until_, until); }
   // Both ends hear of it soon, and what is on its way may be lost.
   void reset();
+  void pass_to(Task after_event) { after_event_ = std::move(after_event); }
   bool open() const { return user != nullptr; }
   Wire& peer() const { return *peer_; }
 
@@ -37,6 +38,8 @@ class Wire final : public gateway::Socket {
   std::uint64_t arrived() const override { return arrived_; }
   void offer_input() override;
   void pause_input(bool paused) override { paused_ = paused; }
+  bool can_be_passed() const override { return true; }
+  bool is_still() const override { return paused_; }
   void finish() override;
   void drop() override;
 
@@ -54,7 +57,7 @@ class Wire final : public gateway::Socket {
 
   Stage& stage_;
   const Duration latency_;
-  const Task after_event_;
+  Task after_event_;
   Wire* peer_ = nullptr;
   resp::Buffer output_;
   std::string input_;
