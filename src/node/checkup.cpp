@@ -9,6 +9,7 @@
 namespace quorate::node {
 namespace {
 
+constexpr std::uint64_t kNotableDrift = 128 << 20;
 using Reach = Health::Reach;
 
 constexpr Duration kRemembered = 5s;
@@ -85,9 +86,9 @@ void Checkup::publish(const Figures& node) {
   const cluster::Routing& routing = node.router.routing();
   const std::uint64_t used = keyspace::Keyspace::used_bytes();
   const std::uint64_t drift = std::max(used, vitals.data_bytes) - std::min(used, vitals.data_bytes);
-  if (routing.nodes[routing.self].in_sync && settings.maxmemory != 0 &&
-      drift > settings.maxmemory / Vitals::kDataSteps)
-    vitals.data_bytes = used;
+  const bool notable = drift > std::max(kNotableDrift, used / 4) ||
+                       (settings.maxmemory != 0 && drift > settings.maxmemory / Vitals::kDataSteps);
+  if (routing.nodes[routing.self].in_sync && notable) vitals.data_bytes = used;
   vitals.stand_in_port = settings.stand_in_port;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;

@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint64_t kShortLog = 8;
 constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
 constexpr std::uint64_t kLongLog = 8;
+// A log of this many times the longest waits for its turn no more.
+constexpr std::uint64_t kOverdue = 2;
 // One copy's disk slows its shard for no longer than this.
 constexpr Duration kLongestWaitForRoom = 5s;
 
@@ -55,14 +57,26 @@ bool CompactionPolicy::short_of_space() const {
          data < space->available;
 }
 
-bool CompactionPolicy::due(Instant now) const {
-  if (short_of_space()) return true;
+// It may take a third of what is to spare.
+bool CompactionPolicy::has_room_for_old_log() const {
+  const std::optional<Disk::Space> space = disk_.space();
+  const std::uint64_t logs = disk_.old_log().space + disk_.log_space();
+  return !disk_.failing() &&
+         (!space || 2 * logs + dataset_.snapshot_bytes() / 2 + space_needed(*space) < space->available);
+}
+
+CompactionPolicy::Due CompactionPolicy::due(Instant now) const {
+  if (short_of_space()) return Due::kAtOnce;
   const std::uint64_t to_load = reclaimable() + dataset_.hidden_work() - work_at_snapshot_;
   const auto log = static_cast<std::uint64_t>(static_cast<double>(to_load) / slack_);
-  if (log <= options_.compact_after_bytes) return false;
+  if (log <= options_.compact_after_bytes) return Due::kNo;
   const std::uint64_t data = dataset_.snapshot_bytes();
-  if (now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond)) return log > data / kShortLog;
-  return to_load > data && log > kLongLog * std::min(data, options_.compact_after_bytes);
+  const auto is_long = [&](std::uint64_t times) {
+    return to_load > times * data && log > times * kLongLog * std::min(data, options_.compact_after_bytes);
+  };
+  if (is_long(kOverdue) && log > kOverdue * options_.compact_after_bytes) return Due::kAtOnce;
+  const bool rested = now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond);
+  return (rested ? log > data / kShortLog : is_long(1)) ? Due::kInTurn : Due::kNo;
 }
 
 // Writes wait only for a shortage of their own making. A disk that is tight with a short log would hold them

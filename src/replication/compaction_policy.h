@@ -18,7 +18,10 @@ class CompactionPolicy {
   void loaded(Instant now) { compacted_at_ = now; }
   void began();
   void published(Instant now);
-  bool due(Instant now) const;
+  enum class Due { kNo, kInTurn, kAtOnce };
+  Due due(Instant now) const;
+  // For the log that snapshots have replaced. That is given up well before anything else is short.
+  bool has_room_for_old_log() const;
 
   void judge_room(bool compacting, Instant now);
   Room room() const { return room_; }
@@ -32,7 +35,7 @@ class CompactionPolicy {
   const Dataset& dataset_;
   const Disk& disk_;
   Random& random_;
-  double slack_;                        // Random, so that a shard's copies do not compact together.
+  double slack_;                        // Random, so that a disk's nodes seldom compact together.
   std::uint64_t work_at_snapshot_ = 0;  // Dataset::hidden_work, as the last one began.
   std::uint64_t most_data_ = 0;         // Since then. The files hold that much, though it may be deleted.
   std::uint64_t most_before_ = 0;       // The same, for the snapshot that is being replaced.

@@ -40,9 +40,8 @@ struct Context {
   // that was.
   std::optional<SlotSet> overruled;
   Position set_aside_at;
-  std::size_t full_size = 0;  // The most copies that the shard has had in sync.
-  Duration pace{};            // The least time between a primary's rounds.
-  std::uint64_t users = 0;    // As ShardCopy::users.
+  Duration pace{};          // The least time between a primary's rounds.
+  std::uint64_t users = 0;  // As ShardCopy::users.
   bool short_of_memory = false;
   Round last_round;  // The last one sealed, in any tenure.
 };

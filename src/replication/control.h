@@ -59,6 +59,7 @@ struct View {
   Address primary_address;      // The client address; links go to its bus port.
   std::vector<Member> in_sync;  // The primary among them.
   SlotSet slots;
+  unsigned copies = 1;  // That the shard should have.
   unsigned min_copies = 1;
   AckAfter ack_after = AckAfter::kDisk;
   bool may_rebuild = true;  // False while the cluster's pacing keeps this node from a full catch-up.

@@ -25,19 +25,20 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       stream_(options, dataset),
       snapshotter_(options, stream_, disk),
       identity_{.copy = CopyId(random.nonzero()), .syncs = true},
-      loader_(std::in_place, options, stream_, disk),
       log_index_(4 * options.frame_bytes),
+      loader_(std::in_place, options, stream_, disk, log_index_),
       compaction_(options, dataset, disk, random) {}
 
 Instant Copy::turn(Instant now, bool contested) {
   if (reread_after_ && !loader_) {
     if (disk_.synced() < reread_after_) return kNever;
     disk_.rewind();
-    loader_.emplace(options_, stream_, disk_);
+    loader_.emplace(options_, stream_, disk_, log_index_);
   }
   compaction_.note_data();
   if (loader_) load(now);
   if (loader_) return now;
+  tend_old_log();
   began_failed_ |= began_ && disk_.failing();
   if (began_ && disk_.synced() < began_) return kNever;
   began_ = {};
@@ -49,7 +50,6 @@ Instant Copy::turn(Instant now, bool contested) {
       whole_ = true;
       replacing_old_files_ = false;
       on_disk_.reset();
-      log_index_.trim(LogMark(log_end_.value - disk_.log_bytes()));
       compaction_.published(now);
       break;
     case Snapshotter::Outcome::kFailed:
@@ -59,7 +59,7 @@ Instant Copy::turn(Instant now, bool contested) {
     case Snapshotter::Outcome::kPending:
       break;
   }
-  if (snapshot_due(now)) begin_snapshot(true);
+  start_snapshot_if_due(now);
   compaction_.judge_room(!snapshotter_.idle(), now);
   const Instant next = stream_.dataset.load_has_room() ? snapshotter_.walk(now) : now + kPollLoadEvery;
   publish_snapshot(contested);
@@ -142,20 +142,39 @@ std::optional<Holding> Copy::shelved() const {
   return partial_ || !stream_.shard || reread_after_ ? on_disk_ : std::nullopt;
 }
 
-bool Copy::snapshot_due(Instant now) const {
-  if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
-  if (!whole_) return stream_.shard || free_disk_;
-  return compaction_asked_ || compaction_.due(now);
+// Beyond the data's size a full copy is cheaper. A few seconds more matter only while writes are refused.
+std::uint64_t Copy::longest_replay(bool urgent) const {
+  return std::max<std::uint64_t>(stream_.dataset.snapshot_bytes(),
+                                 options_.compact_after_bytes * (urgent ? 1 : 8));
+}
+
+void Copy::tend_old_log() {
+  retention_.count_absent(absent_copies_, end());
+  if (retention_.keeps() &&
+      (!whole_ || retention_.missed(end()) > longest_replay(false) || !compaction_.has_room_for_old_log()))
+    retention_.give_up();
+  disk_.keep_old_log(retention_.keeps());
+  log_index_.trim(disk_.old_log().start);
+}
+
+void Copy::start_snapshot_if_due(Instant now) {
+  using Due = CompactionPolicy::Due;
+  awaits_turn_ = false;
+  if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return;
+  if (!whole_ && !stream_.shard && !free_disk_) return;
+  const Due due = !whole_ || compaction_asked_ ? Due::kAtOnce : compaction_.due(now);
+  awaits_turn_ = due == Due::kInTurn && !has_turn_;
+  if (due != Due::kNo && !awaits_turn_) begin_snapshot(true);
 }
 
 void Copy::begin_snapshot(bool walk) {
-  compaction_asked_ = false;
+  compaction_asked_ = has_turn_ = false;
   compaction_.began();
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);
-  const log::SnapshotStart start{identity_,       stream_.shard,   stream_.history,
-                                 stream_.applied, commit_to_log(), buffered};
+  const log::SnapshotStart start{identity_,       stream_.shard, stream_.history,   stream_.applied,
+                                 commit_to_log(), buffered,      log_index_.spans()};
   snapshotter_.begin(stored(start), walk);
 }
 

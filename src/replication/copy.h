@@ -6,8 +6,10 @@
 
 #include "base/random.h"
 #include "replication/compaction_policy.h"
+#include "replication/compaction_turns.h"
 #include "replication/loader.h"
 #include "replication/log_index.h"
+#include "replication/log_retention.h"
 #include "replication/lone_writes.h"
 #include "replication/snapshotter.h"
 #include "replication/stats.h"
@@ -46,6 +48,16 @@ class Copy {
   // Loads and compacts. `contested` is the View's. Returns when to call again.
   Instant turn(Instant now, bool contested);
   void compact() { compaction_asked_ = true; }
+  Compaction compaction() const {
+    return !snapshotter_.idle() && !partial_ ? Compaction::kRunning
+           : awaits_turn_                    ? Compaction::kWanted
+                                             : Compaction::kNone;
+  }
+  void set_compaction_turn(bool its_turn) { has_turn_ = its_turn; }
+  void count_copies(const View& view) {
+    absent_copies_ = view.copies - std::min<std::size_t>(view.copies, view.in_sync.size());
+    needs_a_copy_ = view.in_sync.size() < view.min_copies;
+  }
   // As Brake::write_limit, for its own snapshot.
   Offset write_limit(Instant now) { return snapshotter_.write_limit(now); }
 
@@ -106,13 +118,12 @@ class Copy {
   // Logs the stream to its end, and starts a sync if `sync` is set. Returns the log's end.
   LogMark flush(bool sync);
   // Whether a follower that is there can go on from memory, and whether from the disk. That is dearer than a
-  // full copy if it has nothing, or has missed more than the data's size, and that is not small.
+  // full copy if it has nothing, or has missed very much.
   bool in_backlog(Offset offset) const {
     return offset >= stream_.backlog.start() && end() - offset <= options_.backlog_bytes;
   }
   bool in_log(Offset offset) const {
-    return offset.value > 0 && log_index_.find(offset) &&
-           end() - offset < std::max(stream_.dataset.snapshot_bytes(), options_.compact_after_bytes);
+    return offset.value > 0 && log_index_.find(offset) && end() - offset < longest_replay(needs_a_copy_);
   }
   LogIndex& log_index() { return log_index_; }
   // How much of the stream a finished flush has synced.
@@ -137,7 +148,9 @@ class Copy {
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   void publish_snapshot(bool contested);
-  bool snapshot_due(Instant now) const;
+  void start_snapshot_if_due(Instant now);
+  std::uint64_t longest_replay(bool urgent) const;
+  void tend_old_log();
 
   const Options& options_;
   Disk& disk_;
@@ -146,6 +159,7 @@ class Copy {
   Stream stream_;
   Snapshotter snapshotter_;
   log::Identity identity_;
+  LogIndex log_index_;
   std::optional<Loader> loader_;
   LogMark began_;  // Set while the Began record is not synced.
   bool began_failed_ = false;
@@ -168,7 +182,6 @@ class Copy {
   Offset logged_commit_;  // By log_commit().
   Offset resting_at_;
   Instant resting_since_{};
-  LogIndex log_index_;
   LogMark log_end_;
   std::string head_;
   LogMark sync_asked_;
@@ -177,7 +190,13 @@ class Copy {
   std::deque<std::pair<LogMark, Offset>> syncing_;
   Offset synced_;
 
+  std::size_t absent_copies_ = 1;  // Until a View says.
+  bool needs_a_copy_ = false;
+  LogRetention retention_;
+
   bool compaction_asked_ = false;
+  bool awaits_turn_ = false;
+  bool has_turn_ = false;
   CompactionPolicy compaction_;
   Instant snapshot_after_{};
 };

@@ -16,7 +16,7 @@ namespace quorate::replication {
 // A count of bytes from the start of a folder's log. It has nothing to do with the stream's offsets.
 using LogMark = Strong<struct LogMarkTag>;
 
-// Reads back records that this run has synced, without blocking. It must not outlive its Disk.
+// Reads back records that are synced, without blocking. It must not outlive its Disk.
 class LogCursor {
  public:
   virtual ~LogCursor() = default;
@@ -46,6 +46,11 @@ class Disk {
     std::uint64_t available = 0;  // Free, or taken by the snapshot that is being written.
     std::uint64_t margin = 0;     // What to allow for writes that are under way, on a disk of this size.
   };
+  // The log that the published snapshot has replaced, as far as it is kept.
+  struct OldLog {
+    LogMark start;  // A cursor can read from here on.
+    std::uint64_t space = 0;
+  };
   enum class Snapshot { kNone, kWriting, kPublished, kFailed };
 
   virtual ~Disk() = default;
@@ -58,6 +63,8 @@ class Disk {
   virtual std::optional<std::string_view> load_record() = 0;
   // Remembers where the record that it gave last begins.
   virtual void mark_record() = 0;
+  // Where the record that it gave last ends, and the next begins.
+  virtual LogMark loaded_mark() const = 0;
   // Whether the snapshot has turned out to be damaged or missing.
   virtual bool snapshot_damaged() const = 0;
   // The first call opens the log for appending.
@@ -118,6 +125,9 @@ class Disk {
   // Once the pieces and the log so far are synced, replaces the last snapshot and the log before this one.
   virtual void publish_snapshot() = 0;
   virtual void cancel_snapshot() = 0;
+  // While this is set, the log that a snapshot replaces stays. It is set once loading has ended.
+  virtual void keep_old_log(bool keep) = 0;
+  virtual OldLog old_log() const = 0;
   // The fate of the snapshot begun last.
   virtual Snapshot snapshot() const = 0;
 };

@@ -123,6 +123,7 @@ std::size_t Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::s
     if (sent_ >= rounds.sealed_end()) {
       batch.ack_after = context_->view->ack_after;
       batch.urgent = rounds.last_urgent() > sent_round_;
+      batch.may_compact = may_compact_;
       batch.leisurely = rounds.leisurely();
       batch.round = sent_round_ = rounds.sealed();
     }

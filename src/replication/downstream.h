@@ -39,6 +39,7 @@ class Downstream {
   // In its place, while the follower must hold no write.
   void forgive() { brake_ = Brake(context_->options, context_->copy.end()); }
   Instant lets_go_until() const { return brake_.let_go_until(); }
+  void set_compaction_turn(bool its_turn) { may_compact_ = its_turn; }
 
  private:
   bool has_room() const;
@@ -61,6 +62,7 @@ class Downstream {
 
   std::optional<LogReplay> replay_;
   PieceSender pieces_;
+  bool may_compact_ = false;
 };
 
 }  // namespace quorate::replication

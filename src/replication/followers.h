@@ -65,6 +65,7 @@ class Followers {
  private:
   void unlink(LinkId link, bool hung_up, Instant now);
   void drop(LinkId link, Instant now);
+  void pass_compaction_turn();
   void drop_useless_links(Instant now);
   bool is_near(const wire::Ack& acked, Instant now) const;
   void admit(const FollowerLinks::Link& link, bool slots_arrive, Instant now);
@@ -76,6 +77,7 @@ class Followers {
   WaitSet wait_set_;
   FollowerLinks links_{context_, wait_set_};
   EvictionPolicy policy_;
+  CompactionTurns compaction_turns_;
   Offset sync_to_;
   Offset inherited_;
   std::map<NodeId, Instant> let_go_until_;  // As Brake::let_go_until, for the later links of these nodes too.

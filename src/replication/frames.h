@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "replication/compaction_turns.h"
 #include "replication/history.h"
 #include "replication/host.h"
 #include "replication/room.h"
@@ -53,13 +54,14 @@ struct Batch {
   Round round;  // The round that these bytes complete, if any.
   Offset commit;
   bool sync = false;  // Sync everything so far, and say when that is done.
-  // These three go with a round.
+  // These four go with a round.
   AckAfter ack_after = AckAfter::kDisk;
   bool urgent = false;     // Acknowledge it at once, and not along with a sync that is under way.
   bool leisurely = false;  // Another will come soon, and the end of a sync may wait for that.
+  bool may_compact = true;
   std::string_view bytes;
 
-  QUORATE_FIELDS(round, commit, sync, ack_after, urgent, leisurely)
+  QUORATE_FIELDS(round, commit, sync, ack_after, urgent, leisurely, may_compact)
 };
 
 // Part of a piece of a snapshot, stamped with the end of the stream sent so far.
@@ -89,8 +91,9 @@ struct Ack {
   std::uint64_t users = 0;         // As ShardCopy::users.
   Room room = Room::kEnough;
   bool short_of_memory = false;
+  Compaction compaction = Compaction::kNone;
 
-  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users, room, short_of_memory)
+  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users, room, short_of_memory, compaction)
 };
 
 // ---- Moving slots: the source's primary connects and makes an Offer ----

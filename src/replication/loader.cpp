@@ -14,8 +14,8 @@ constexpr std::size_t kMaxLogProofs = 16;
 
 }  // namespace
 
-Loader::Loader(const Options& options, Stream& stream, Disk& disk)
-    : stream_(stream), disk_(disk), step_bytes_(4 * options.frame_bytes) {
+Loader::Loader(const Options& options, Stream& stream, Disk& disk, LogIndex& index)
+    : stream_(stream), disk_(disk), index_(index), step_bytes_(4 * options.frame_bytes) {
   read_start();
   stream_.dataset.begin_load(disk_.snapshot_bytes());
 }
@@ -34,6 +34,7 @@ void Loader::read_start() {
   stream_.history = std::move(start->history);
   stream_.commit = start->commit;
   stream_.backlog.append(start->buffered);
+  index_.restore(start->old_log);
   if (!fetch_piece()) progress_ = Progress::kDamaged;
 }
 
@@ -57,11 +58,12 @@ Loader::Progress Loader::advance(std::size_t& bytes) {
     bytes += piece_.size() + 1;
     return stream_.dataset.apply(piece_) && fetch_piece() ? Progress::kMore : Progress::kDamaged;
   }
+  const LogMark from = disk_.loaded_mark();
   const std::optional<std::string_view> next = disk_.load_record();
   if (!next) return Progress::kEnded;
   bytes += next->size();
   const std::optional<log::Record> record = from_stored<log::Record>(*next);
-  if (!discarded_) return record ? replay(*record) : Progress::kDamaged;
+  if (!discarded_) return record ? replay(*record, from) : Progress::kDamaged;
   discarded_ = !record || !std::holds_alternative<log::Resumed>(*record);
   return Progress::kMore;
 }
@@ -76,7 +78,7 @@ bool Loader::fetch_piece() {
   return reader.ok() && *stamp_ >= stream_.applied;
 }
 
-Loader::Progress Loader::replay(const log::Record& record) {
+Loader::Progress Loader::replay(const log::Record& record, LogMark from) {
   Progress progress = Progress::kMore;
   std::visit(Overloaded{
                  [&](const log::Began& began) {
@@ -89,12 +91,15 @@ Loader::Progress Loader::replay(const log::Record& record) {
                      return;
                    }
                    stream_.backlog.cut(adopted.end);
+                   index_.cut(adopted.end);
                    stream_.commit = std::min(stream_.commit, adopted.end);
                    stream_.shard = adopted.shard;
                    stream_.history = adopted.history;
                    identity_.log_proofs.clear();
                  },
                  [&](const log::Appended& appended) {
+                   if (const Offset end = stream_.end(); !appended.bytes.empty())
+                     index_.appended(end, end + appended.bytes.size(), from, disk_.loaded_mark());
                    stream_.backlog.append(appended.bytes);
                    stream_.commit = std::max(stream_.commit, appended.commit);
                  },
@@ -105,6 +110,7 @@ Loader::Progress Loader::replay(const log::Record& record) {
                  [&](const log::Discarded&) {
                    discarded_ = true;
                    disk_.mark_record();
+                   index_.cut(stream_.end());
                  },
                  [&](const log::Resumed&) { progress = Progress::kDamaged; },
              },
@@ -113,6 +119,7 @@ Loader::Progress Loader::replay(const log::Record& record) {
 }
 
 Loader::Result Loader::finish(Progress progress) {
+  index_.cut(stream_.end());
   const bool damaged = progress == Progress::kDamaged || stamp_ || disk_.snapshot_damaged();
   const Disk::Loaded loaded = disk_.finish_loading(damaged      ? Disk::Ending::kUnusable
                                                    : discarded_ ? Disk::Ending::kBeforeMarkedRecord
@@ -120,6 +127,7 @@ Loader::Result Loader::finish(Progress progress) {
   if (damaged) {
     QUORATE_PROBE("load_damaged");
     stream_.clear({});
+    index_.clear();
     return {.damaged = true, .files = loaded};
   }
   if (discarded_) {

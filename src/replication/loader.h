@@ -2,6 +2,7 @@
 #pragma once
 
 #include "replication/disk.h"
+#include "replication/log_index.h"
 #include "replication/log_records.h"
 #include "replication/stream.h"
 
@@ -17,7 +18,7 @@ class Loader {
     Disk::Loaded files;
   };
 
-  Loader(const Options& options, Stream& stream, Disk& disk);
+  Loader(const Options& options, Stream& stream, Disk& disk, LogIndex& index);
 
   // Loads a little more. The result comes once, when the log is open for appending.
   std::optional<Result> step();
@@ -28,11 +29,12 @@ class Loader {
   void read_start();
   Progress advance(std::size_t& bytes);
   bool fetch_piece();
-  Progress replay(const log::Record& record);
+  Progress replay(const log::Record& record, LogMark from);
   Result finish(Progress progress);
 
   Stream& stream_;
   Disk& disk_;
+  LogIndex& index_;
   std::size_t step_bytes_;
   Progress progress_ = Progress::kMore;
   log::Identity identity_;

@@ -18,6 +18,11 @@ void LogIndex::cut(Offset end) {
   open_ = false;
 }
 
+void LogIndex::restore(const std::vector<Span>& spans) {
+  spans_.assign(spans.begin(), spans.end());
+  open_ = false;
+}
+
 void LogIndex::trim(LogMark start) {
   while (!spans_.empty() && spans_.front().log_from < start) spans_.pop_front();
 }

@@ -1,8 +1,10 @@
-// Where in this run's log the stream lies, so that a primary can read back what its backlog has let go.
+// Where in the log the stream lies, so that a primary can read back what its backlog has let go.
 #pragma once
 
 #include <deque>
+#include <vector>
 
+#include "base/codec.h"
 #include "replication/disk.h"
 
 namespace quorate::replication {
@@ -15,6 +17,8 @@ class LogIndex {
     Offset to;
     LogMark log_from;
     LogMark log_to;
+
+    QUORATE_FIXED_FIELDS(from, to, log_from, log_to)
   };
 
   explicit LogIndex(std::size_t span_bytes) : span_bytes_(span_bytes) {}
@@ -25,6 +29,8 @@ class LogIndex {
   // Forgets the spans that begin before that place in the log.
   void trim(LogMark start);
   void clear() { spans_.clear(); }
+  std::vector<Span> spans() const { return {spans_.begin(), spans_.end()}; }
+  void restore(const std::vector<Span>& spans);
 
   // The span that holds that byte of the stream, if any does.
   std::optional<Span> find(Offset offset) const;

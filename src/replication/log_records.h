@@ -5,6 +5,7 @@
 
 #include "replication/control.h"
 #include "replication/history.h"
+#include "replication/log_index.h"
 
 namespace quorate::replication::log {
 
@@ -111,8 +112,10 @@ struct SnapshotStart {
   Offset applied;
   Offset commit;
   std::string_view buffered;  // The stream after `applied`.
+  std::vector<LogIndex::Span>
+      old_log;  // Where the log before this snapshot has the stream, should that be kept.
 
-  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered)
+  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered, old_log)
   static constexpr std::size_t kFormat1Fields = 6;
 };
 

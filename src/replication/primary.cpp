@@ -20,7 +20,7 @@ Primary::Primary(Context& context, Instant now)
       rounds_(context, now),
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
-      in_sync_size_(context.full_size) {
+      in_sync_size_(context.view->copies) {
   view_changed(now);
 }
 
@@ -30,7 +30,7 @@ void Primary::view_changed(Instant now) {
   followers_.view_changed(now);
 
   if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + context_.timing().keep_backlog_for;
-  if (view.in_sync.size() >= context_.full_size) keep_backlog_until_ = {};
+  if (view.in_sync.size() >= view.copies) keep_backlog_until_ = {};
   in_sync_size_ = view.in_sync.size();
   if (view.in_sync.size() > 1) last_replicas_.clear();
   for (const Member& member : view.in_sync) {

@@ -1,5 +1,6 @@
 #include "storage/log_fetcher.h"
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/bytes.h"
@@ -17,6 +18,7 @@ struct LogFetcher::Job {
   // Kept, since the next part most likely follows this one.
   std::optional<BlockReader> blocks;
   std::optional<Block> block;
+  std::uint64_t replaced_from = 0;  // A newer segment holds the log from here on.
 };
 
 class LogFetcher::Cursor final : public replication::LogCursor {
@@ -84,9 +86,10 @@ void LogFetcher::read(Job& job) {
   job.records.clear();
   bool just_opened = false;
   for (std::uint64_t at = job.from; at < job.to;) {
-    const bool before = job.block && job.block->position <= at;
+    const bool before = job.block && job.block->position <= at && at < job.replaced_from;
     if (before && at < job.block->position + job.block->payload.size()) {
-      job.records += job.block->payload.substr(at - job.block->position, job.to - at);
+      job.records +=
+          job.block->payload.substr(at - job.block->position, std::min(job.to, job.replaced_from) - at);
       at = job.from + job.records.size();
       just_opened = false;
     } else if (before) {
@@ -100,6 +103,7 @@ void LogFetcher::read(Job& job) {
 bool LogFetcher::open_segment(Job& job, std::uint64_t position) {
   const std::vector<Segment> live = live_segments(list_segments(files_), position);
   if (live.empty()) return false;
+  job.replaced_from = live.size() > 1 ? live[1].start : UINT64_MAX;
   job.block = job.blocks.emplace(files_, live.front().name(), live.front().ring.value).next_in_log();
   return true;
 }

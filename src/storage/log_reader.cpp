@@ -15,6 +15,10 @@ LogReader::LogReader(FileSystem& files, SharedMemory& memory, std::uint64_t star
   const std::vector<Segment> all = list_segments(files);
   live_ = live_segments(all, start);
   if (!all.empty()) last_number_ = all.back().number;
+  for (const Segment& segment : live_segments(all, 0)) {
+    old_log_.start = std::min(old_log_.start, replication::LogMark(segment.start));
+    if (segment.start < live_.front().start) old_log_.space += BlockReader(files, segment.name(), 0).size();
+  }
   for (const Segment& segment : all) earlier_rings_.insert(segment.ring);
   for (const RingId ring : memory.list()) {
     if (earlier_rings_.contains(ring)) continue;

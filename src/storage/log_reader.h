@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "replication/disk.h"
 #include "storage/block.h"
 #include "storage/segments.h"
 
@@ -33,8 +34,10 @@ class LogReader {
 
   // Whether the folder has segments, but none as early as the start.
   bool start_is_missing() const { return !live_.empty() && live_.front().start > start_; }
+  const replication::Disk::OldLog& old_log() const { return old_log_; }
   // The next record, valid until the next call.
   std::optional<std::string_view> next();
+  std::uint64_t position() const { return position_; }  // Of the next record.
   void mark_record() { marked_position_ = last_position_; }
 
   // These hold once next() has returned nothing.
@@ -63,6 +66,7 @@ class LogReader {
   const std::uint64_t start_;
   std::uint64_t last_number_ = 0;
   std::vector<Segment> live_;
+  replication::Disk::OldLog old_log_{replication::LogMark(start_)};
   std::set<RingId> earlier_rings_;
 
   Stage stage_ = Stage::kFiles;

@@ -21,7 +21,8 @@ SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& ga
       options_(options),
       signals_(signals),
       published_start_(log_start),
-      published_bytes_(bytes) {}
+      published_bytes_(bytes),
+      old_log_start_(log_start) {}
 
 void SnapshotWriter::replace_job(Fate fate) {
   const std::lock_guard lock(mutex_);
@@ -60,8 +61,25 @@ void SnapshotWriter::publish() {
   signals_.wake_snapshot();
 }
 
+void SnapshotWriter::keep_old_log(bool keep) {
+  if (keeps_old_log_ == keep) return;
+  keeps_old_log_ = keep;
+  // A snapshot that is being published may have seen the old value.
+  if (!keep && (fate_ == Fate::kWriting || old_log_space_ != 0)) signals_.wake_snapshot();
+}
+
+void SnapshotWriter::found_old_log(const replication::Disk::OldLog& found) {
+  keeps_old_log_ = true;
+  old_log_start_ = found.start.value;
+  old_log_space_ = found.space;
+}
+
 void SnapshotWriter::step() {
   for (;;) {
+    if (old_log_space_ != 0 && !keeps_old_log_) {
+      remove_old_log();
+      measure_space();
+    }
     if (gauge_.due()) measure_space();
     std::unique_lock lock(mutex_);
     if (number_ != job_.number) {
@@ -149,15 +167,21 @@ void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
   file_.reset();
   published_bytes_ = unwritten_.at();
   unwritten_ = {};
+  old_log_space_ += log_start + overhead - published_start_ - overhead_before_;
   published_start_ = log_start;
   overhead_before_ = overhead;
-  remove_log_before(log_start);
+  named_durably_ = true;
+  if (!keeps_old_log_) remove_old_log();
   conclude(Fate::kPublished);
 }
 
-void SnapshotWriter::remove_log_before(std::uint64_t log_start) try {
+void SnapshotWriter::remove_old_log() try {
+  old_log_start_ = log_start();
+  old_log_space_ = 0;
+  // The last run may have died just after it renamed its snapshot.
+  if (!named_durably_) files_.sync_names();
   const std::vector<Segment> all = list_segments(files_);
-  const std::vector<Segment> live = live_segments(all, log_start);
+  const std::vector<Segment> live = live_segments(all, log_start());
   for (const Segment& segment : all) {
     if (std::ranges::count(live, segment) == 0) files_.remove(segment.name());
   }

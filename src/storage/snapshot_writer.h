@@ -31,6 +31,10 @@ class SnapshotWriter {
   bool has_room() const;
   void publish();
   void cancel();
+  void keep_old_log(bool keep);
+  // What an earlier run has left. It is kept for now.
+  void found_old_log(const replication::Disk::OldLog& found);
+  replication::Disk::OldLog old_log() const { return {replication::LogMark(old_log_start_), old_log_space_}; }
   Fate fate() const { return fate_.load(); }
   // Of the published snapshot.
   std::uint64_t log_start() const { return published_start_.load(std::memory_order_relaxed); }
@@ -66,7 +70,7 @@ class SnapshotWriter {
   std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
   void write(const Piece& piece, std::uint64_t log_start);
   void finish(std::uint64_t log_start, std::uint64_t overhead);
-  void remove_log_before(std::uint64_t log_start);
+  void remove_old_log();
   void measure_space() { gauge_.measure(log_.written(), unwritten_.at()); }
   void conclude(Fate fate);
   void abandon_file();
@@ -84,8 +88,12 @@ class SnapshotWriter {
   std::atomic<std::uint64_t> published_start_;
   std::atomic<std::uint64_t> published_bytes_;
   std::atomic<std::uint64_t> overhead_before_ = 0;
+  std::atomic<bool> keeps_old_log_ = false;
+  std::atomic<std::uint64_t> old_log_start_;
+  std::atomic<std::uint64_t> old_log_space_ = 0;
 
   // The snapshot thread's.
+  bool named_durably_ = false;  // Of the published snapshot.
   std::uint64_t number_ = 0;
   std::unique_ptr<File> file_;
   std::uint64_t blocks_ = 0;

@@ -30,6 +30,7 @@ class Store::Parts final : public replication::Disk {
   std::optional<std::string_view> load_piece() override { return snapshot_reader_->next(); }
   std::optional<std::string_view> load_record() override { return log_reader_->next(); }
   void mark_record() override { log_reader_->mark_record(); }
+  LogMark loaded_mark() const override { return LogMark(log_reader_->position()); }
   bool snapshot_damaged() const override {
     return snapshot_reader_->damaged() || (!snapshot_reader_->exists() && log_reader_->start_is_missing());
   }
@@ -42,6 +43,7 @@ class Store::Parts final : public replication::Disk {
       loaded.torn_block = log_reader_->torn_block();
       loaded.frayed = log_reader_->frayed();
       log.start(resumption);
+      if (!resumption.damage) snapshots.found_old_log(log_reader_->old_log());
     }
     snapshot_reader_.reset();
     log_reader_.reset();
@@ -82,6 +84,8 @@ class Store::Parts final : public replication::Disk {
   bool snapshot_has_room() const override { return snapshots.has_room(); }
   void publish_snapshot() override { snapshots.publish(); }
   void cancel_snapshot() override { snapshots.cancel(); }
+  void keep_old_log(bool keep) override { snapshots.keep_old_log(keep); }
+  OldLog old_log() const override { return snapshots.old_log(); }
   Snapshot snapshot() const override { return snapshots.fate(); }
 
  private:

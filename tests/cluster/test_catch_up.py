@@ -75,13 +75,15 @@ def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_
     primary, replica, _ = cluster.copies()
     tenure, (partial, full), heap_before = cluster.shard()["tenure"], syncs(primary), primary.heap()
 
-    def absence(megabytes_missed, compact=False):
+    def absence(megabytes_missed, compact=False, empty=False):
         replica.kill()
         wait_until(lambda: replica not in cluster.copies())
         assert all(cluster.call("SET", "filler", "x" * MB) == "OK" for _ in range(megabytes_missed))
         if compact:
             primary.call("BGSAVE")
             wait_until(lambda: primary.info()["aof_rewrite_in_progress"] == "0", "the compaction")
+        if empty:
+            replica.wipe()
         replica.start()
         return peak_heap(primary, lambda: replica in cluster.copies())
 
@@ -90,6 +92,8 @@ def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_
     assert absence(megabytes_missed=50) < heap_before + 80 * MB
     assert syncs(primary)[1] == full
     assert absence(megabytes_missed=50, compact=True) < heap_before + 80 * MB
+    assert syncs(primary)[1] == full
+    assert absence(megabytes_missed=50, compact=True, empty=True) < heap_before + 80 * MB
     assert syncs(primary)[1] == full + 1
     assert cluster.shard()["tenure"] == tenure and traffic.finish()["errors"] == 0
     cluster.wait_identical()

@@ -36,6 +36,7 @@ class DataSide final : private replication::Host {
   Instant turn();
 
   const replication::ShardCopy& replica() const { return replica_; }
+  void compact() { replica_.compact(); }
   const Lists& lists() const { return lists_; }
   std::vector<Socket*> sockets() const;
 

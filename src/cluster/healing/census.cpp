@@ -29,6 +29,7 @@ Census::Census(const Map& map) {
     const auto in_record = recorded.find(node.id);
     if (in_record != recorded.end()) {
       Shard& shard = shards[in_record->second];
+      shard.bytes = std::max(shard.bytes, node.vitals.data_bytes);
       (node.reassigned ? shard.departing : shard.holders).push_back(&node);
       if (!node.reassigned) continue;
     }

@@ -25,6 +25,7 @@ struct Census {
     Group holders;            // In sync or joining, and meaning to stay.
     Group stalled;            // Joining, and getting nowhere. They go on trying, but do not count.
     Group departing;          // In sync, but reassigned.
+    std::uint64_t bytes = 0;  // Of its data, roughly.
     bool pinned = false;      // For the planner to fill in. Its primary stays.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }

@@ -6,10 +6,19 @@ namespace quorate::cluster {
 namespace {
 
 constexpr unsigned kUntanglesAtOnce = 4;
+// A node loads this much in about the time that another would take to step in.
+constexpr std::uint64_t kQuicklyLoaded = 500'000'000;
 
 Group without(Group group, const NodeEntry* node) {
   std::erase(group, node);
   return group;
+}
+
+// Those that could be taking its writes within a moment.
+std::size_t holders_at_hand(const Census::Shard& shard) {
+  return std::ranges::count_if(shard.holders, [&](const NodeEntry* node) {
+    return node->activity != NodeEntry::Activity::kLoading || shard.bytes <= kQuicklyLoaded;
+  });
 }
 
 }  // namespace
@@ -44,7 +53,9 @@ CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard
       continue;
     if (donor.holders.size() <= map_.min_copies() || (for_new_shard && map_.goal().has(id))) continue;
     for (const NodeEntry* node : donor.holders) {
-      if (donor.leads(node) || !node->staying() || node->disk_failing || moved_.contains(node->id)) continue;
+      if (donor.leads(node) || !node->staying() || node->disk_failing || moved_.contains(node->id) ||
+          node->activity == NodeEntry::Activity::kLoading)
+        continue;
       const std::tuple cost(clash(*node, stalled), donor.holders.size() == map_.copies(), clash(*node, group),
                             donor.synced(node));
       if (best.node && cost >= best_cost) continue;
@@ -70,8 +81,8 @@ int CopyPlanner::need_for(const NodeEntry& node, const Census::Shard& shard) con
 
 // The holder to do without: one that shares a rack, then one that another shard needs, then one not yet in
 // sync.
-const NodeEntry* CopyPlanner::surplus_of(const Census::Shard& shard) const {
-  return std::ranges::max(shard.holders, {}, [&](const NodeEntry* node) {
+const NodeEntry* CopyPlanner::surplus_of(const Census::Shard& shard, const Group& among) const {
+  return std::ranges::max(among, {}, [&](const NodeEntry* node) {
     int need = 0;
     for (const auto& [id, other] : census_.shards) {
       if (&other != &shard) need = std::max(need, need_for(*node, other));
@@ -93,9 +104,15 @@ void CopyPlanner::recall_departing(ShardId id, Census::Shard& shard) {
 }
 
 void CopyPlanner::shed_surplus(Census::Shard& shard) {
-  // Until the shard is whole, any of its joiners may be the one that it needs.
   if (!shard.led || shard.holders.size() <= map_.copies() || shard.in_sync < map_.min_copies()) return;
-  const NodeEntry* node = surplus_of(shard);
+  // Until the shard is whole, its joiners race. Only one that has yet to begin a full copy is surely not the
+  // nearest.
+  Group among = shard.holders;
+  if (shard.in_sync < map_.copies())
+    std::erase_if(among,
+                  [](const NodeEntry* node) { return node->activity != NodeEntry::Activity::kWaiting; });
+  if (among.empty()) return;
+  const NodeEntry* node = surplus_of(shard, among);
   if (moved_.contains(node->id) || node->activity == NodeEntry::Activity::kLoading) return;
   if (shard.synced(node) && shard.in_sync - shard.departing.size() <= map_.copies()) return;
   QUORATE_PROBE("surplus_shed");
@@ -114,7 +131,7 @@ void CopyPlanner::shed_stalled(Census::Shard& shard) {
 void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   for (auto& [id, shard] : census_.shards) recall_departing(id, shard);
   for (auto& [id, shard] : census_.shards) {
-    while (shard.led && shard.holders.size() < map_.min_copies()) {
+    while (shard.led && holders_at_hand(shard) < map_.min_copies()) {
       Offer offer = best_spare(shard.holders, shard.stalled);
       const bool has_no_slots = shard.record->has_no_slots();
       if (!offer.node && (!has_no_slots || map_.goal().has(id)))

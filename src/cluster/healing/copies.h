@@ -30,7 +30,7 @@ class CopyPlanner {
   Offer best_loan(const Group& group, bool for_new_shard, const Group& stalled = {});
   bool is_short(const Census::Shard& shard) const;
   int need_for(const NodeEntry& node, const Census::Shard& shard) const;
-  const NodeEntry* surplus_of(const Census::Shard& shard) const;
+  const NodeEntry* surplus_of(const Census::Shard& shard, const Group& among) const;
   void recall_departing(ShardId id, Census::Shard& shard);
   void shed_stalled(Census::Shard& shard);
   void shed_surplus(Census::Shard& shard);

@@ -15,17 +15,24 @@ bool knows_every_copy(const Map& map) {
   });
 }
 
+bool dismisses(const Directive& directive, const NodeEntry& node) {
+  const auto* assign = std::get_if<Assign>(&directive.message);
+  return directive.to == node.id && assign != nullptr && !assign->shard;
+}
+
 }  // namespace
 
 std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
   std::map<ShardId, Instant> short_since;
   std::set<ShardId> overdue;
   std::set<ShardId> awaiting;  // A node that may soon be back.
+  std::set<ShardId> stopped;   // One that has said goodbye.
   std::set<ShardId> drained;
   for (const NodeEntry& node : map_.nodes()) {
     if (!node.shard) continue;
     if (!node.alive() || node.leaving || node.disk_failing) {
       awaiting.insert(*node.shard);
+      if (node.leaving) stopped.insert(*node.shard);
     } else if (node.draining) {
       drained.insert(*node.shard);
     }
@@ -33,8 +40,10 @@ std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
   for (const auto& [id, shard] : census.shards) {
     if (!shard.led || shard.holders.size() >= map_.copies()) continue;
     const auto known = short_since_.find(id);
+    const auto megabytes = static_cast<int>(std::min<std::uint64_t>(shard.bytes / 1'000'000, 1'000'000));
+    const Duration for_size = timing_.replace_after_per_gigabyte * megabytes / 1000;
     const Instant due = (short_since[id] = known == short_since_.end() ? timers_.now() : known->second) +
-                        timing_.replace_after;
+                        timing_.replace_after + for_size * (stopped.contains(id) ? 2 : 1);
     if (due <= timers_.now() || !awaiting.contains(id) || drained.contains(id) || !shard.stalled.empty() ||
         shard.record->has_no_slots()) {
       overdue.insert(id);
@@ -89,6 +98,8 @@ void Rebalancer::grant_rebuilds(std::vector<Directive>& directives) const {
     if (node.activity == NodeEntry::Activity::kWaiting) waiting.push_back(&node);
   }
   for (const NodeEntry* node : waiting) {
+    if (std::ranges::any_of(directives, [&](const Directive& given) { return dismisses(given, *node); }))
+      continue;
     if (on_host[node->host]++ < rebuilds_per_host_) directives.push_back({node->id, MayRebuild{}});
   }
 }

@@ -195,6 +195,7 @@ void Assignment::order_view(const Record& record) {
       .primary = record.primary().copy,
       .primary_address = primary->address,
       .slots = record.slots,
+      .copies = map_.copies(),
       .min_copies = map_.min_copies(),
       .ack_after = record.ack_after,
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};

@@ -33,7 +33,7 @@ struct Vitals {
   std::uint64_t maxmemory = 0;
   std::vector<Problem> problems;
   unsigned memory_sharers = 1;   // The nodes that it then knew of on its machine.
-  std::uint64_t data_bytes = 0;  // Of an in-sync copy, to within maxmemory / kDataSteps.
+  std::uint64_t data_bytes = 0;  // Of an in-sync copy, to within a quarter, and maxmemory / kDataSteps.
   std::uint16_t stand_in_port = 0;
 
   QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers, data_bytes, stand_in_port)

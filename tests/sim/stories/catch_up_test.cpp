@@ -61,5 +61,58 @@ STORY(CatchUp, ACopyThatTheBacklogNoLongerCoversReadsThePrimarysLog) {
   EXPECT_EQ(counters(story, away).rebuilds, 0);
 }
 
+Plan with_short_backlog() {
+  Plan plan{.shards = 1, .command_gap = 5ms};
+  plan.replication.backlog_bytes = plan.replication.idle_backlog_bytes = 1000;
+  plan.replication.frame_bytes = 500;
+  plan.storage.segment_bytes = 3000;
+  return plan;
+}
+
+STORY(CatchUp, EveryCopyKeepsItsLogForOneThatIsAway) {
+  Story story(with_short_backlog());
+  const NodeNumber away = story.copies(0)[1];
+  story.kill(away);
+  story.run_for(10s);
+  for (const NodeNumber node : story.copies(0)) story.process(node)->data().compact();
+  story.run_for(2s);
+  for (const NodeNumber node : story.copies(0)) ASSERT_GT(counters(story, node).snapshots, 0);
+  const NodeNumber primary = story.primary(0);
+  ask(story, story.candidate(0), "FAILOVER");
+  story.run_for(2s);
+  ASSERT_NE(story.primary(0), primary);
+  story.heal();
+  EXPECT_EQ(counters(story, away).rebuilds, 0);
+}
+
+STORY(CatchUp, APrimaryReadsTheLogOfItsEarlierRuns) {
+  Story story(with_short_backlog());
+  const NodeNumber away = story.copies(0)[1];
+  story.kill(away);
+  story.run_for(10s);
+  const Nodes others = story.copies(0);
+  for (const NodeNumber node : others) story.process(node)->data().compact();
+  story.run_for(2s);
+  for (const NodeNumber node : others) story.cut_power(node);
+  for (const NodeNumber node : others) story.start(node);
+  story.run_for(5s);
+  story.heal();
+  EXPECT_EQ(counters(story, away).rebuilds, 0);
+}
+
+STORY(CatchUp, CopiesCompactOneAtATime) {
+  Plan plan{.shards = 1, .command_gap = 5ms, .sync_time = 10ms};
+  plan.replication.compact_after_bytes = 5000;
+  Story story(plan);
+  story.run_for(1s);
+  const Nodes copies = story.copies(0);
+  const auto compacts = [&](NodeNumber node) {
+    return story.process(node)->data().replica().stats().writing_snapshot;
+  };
+  EXPECT_FALSE(story.run_until([&] { return std::ranges::count_if(copies, compacts) > 1; }, 60s, 1ms));
+  for (const NodeNumber node : copies) EXPECT_GT(counters(story, node).snapshots, 10);
+  story.heal();
+}
+
 }  // namespace
 }  // namespace quorate::sim

@@ -73,6 +73,33 @@ TEST(Healing, ButNotWhileAFormerMemberIsLoading) {
   EXPECT_THAT(restored(fleet), IsEmpty());
 }
 
+TEST(Healing, UnlessItHasMuchToLoad) {
+  Fleet fleet(6, 3, {{0, 1, 2}, {4, 5, 3}});
+  fleet.fail(1);
+  fleet.edit(0, [](NodeEntry& entry) { entry.vitals.data_bytes = 4ULL << 30; });
+  fleet.edit(2, [](NodeEntry& entry) {
+    entry.copy = CopyId(1);
+    entry.activity = NodeEntry::Activity::kLoading;
+  });
+  EXPECT_THAT(restored(fleet), ElementsAre(Pair(testing::AnyOf(3, 5), 0)));
+}
+
+TEST(Healing, OfTwoJoinersOnlyOneThatHasNotBegunIsSentAway) {
+  using enum NodeEntry::Activity;
+  for (const unsigned returned : {2, 3}) {
+    for (const NodeEntry::Activity activity : {kLoading, kRunning, kWaiting}) {
+      Fleet fleet(4, 4, {{0, 1}});
+      for (const unsigned number : {2, 3}) {
+        fleet.edit(number, [&](NodeEntry& entry) {
+          entry.shard = ShardId(0);
+          entry.activity = number == returned ? activity : kRebuilding;
+        });
+      }
+      EXPECT_EQ(restored(fleet), std::vector(activity == kWaiting ? 1 : 0, std::pair(returned, kSpare)));
+    }
+  }
+}
+
 TEST(Healing, TheSurvivorsOfADeadShardStayWhereTheyAre) {
   Fleet fleet(6, 3, {{0, 1, 2}, {4, 5, 3}});
   for (const unsigned number : {0, 1, 2})

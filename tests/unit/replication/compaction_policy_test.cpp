@@ -26,6 +26,7 @@ class MockDisk : public Disk {
   MOCK_METHOD(std::optional<std::string_view>, load_piece, (), (override));
   MOCK_METHOD(std::optional<std::string_view>, load_record, (), (override));
   MOCK_METHOD(void, mark_record, (), (override));
+  MOCK_METHOD(LogMark, loaded_mark, (), (const, override));
   MOCK_METHOD(bool, snapshot_damaged, (), (const, override));
   MOCK_METHOD(Loaded, finish_loading, (Ending), (override));
   MOCK_METHOD(void, rewind, (), (override));
@@ -46,6 +47,8 @@ class MockDisk : public Disk {
   MOCK_METHOD(std::optional<Space>, space, (), (const, override));
   MOCK_METHOD(std::unique_ptr<LogCursor>, open_cursor, (), (override));
   MOCK_METHOD(void, forget_earlier_rings, (), (override));
+  MOCK_METHOD(void, keep_old_log, (bool), (override));
+  MOCK_METHOD(OldLog, old_log, (), (const, override));
   MOCK_METHOD(void, begin_snapshot, (), (override));
   MOCK_METHOD(void, add_piece, (std::string, bool), (override));
   MOCK_METHOD(bool, snapshot_has_room, (), (const, override));
@@ -82,6 +85,25 @@ TEST_F(CompactionPolicyTest, WritesThatOutranASnapshotWaitForItButNotForLong) {
   EXPECT_EQ(room_in_a_snapshot(610, 500), Room::kSoon);
   EXPECT_EQ(room_in_a_snapshot(610, 500, 4s), Room::kSoon);
   EXPECT_EQ(room_in_a_snapshot(610, 500, 6s), Room::kNone);
+}
+
+TEST_F(CompactionPolicyTest, AnOldLogIsGivenUpWhileTheDiskStillHasRoom) {
+  ON_CALL(disk_, old_log).WillByDefault(Return(Disk::OldLog{.space = 1000 * kMebibyte}));
+  EXPECT_EQ(room_in_a_snapshot(3000, 30), Room::kEnough);
+  EXPECT_TRUE(policy_.has_room_for_old_log());
+  EXPECT_EQ(room_in_a_snapshot(2500, 30), Room::kEnough);
+  EXPECT_FALSE(policy_.has_room_for_old_log());
+}
+
+TEST_F(CompactionPolicyTest, OnlyAnOverdueLogOrAShortDiskGoesOutOfTurn) {
+  using enum CompactionPolicy::Due;
+  for (const auto& [available, log, due] : {std::tuple(100'000, 100, kNo),
+                                            {100'000, 300, kInTurn},
+                                            {100'000, 4000, kAtOnce},
+                                            {900, 300, kAtOnce}}) {
+    room_in_a_snapshot(available, log);
+    EXPECT_EQ(policy_.due(Instant() + 1h), due) << available << " " << log;
+  }
 }
 
 TEST_F(CompactionPolicyTest, AnUncompressedSnapshotSaysNothingOfTheNextCompressedOne) {

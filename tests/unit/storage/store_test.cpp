@@ -50,7 +50,7 @@ class StoreTest : public testing::Test {
   }
 
   // Ends the last run as kill -9 would, and loads what it left.
-  void restart() {
+  void restart(bool keeps_old_log = false) {
     open();
     pieces_.clear();
     records_.clear();
@@ -58,6 +58,7 @@ class StoreTest : public testing::Test {
     while (const auto record = disk().load_record()) records_.emplace_back(*record);
     damaged_ = disk().snapshot_damaged();
     loaded_ = disk().finish_loading(Disk::Ending::kAfterLastRecord);
+    disk().keep_old_log(keeps_old_log);
   }
 
   void append_synced(const std::string& record) {
@@ -85,6 +86,15 @@ class StoreTest : public testing::Test {
     turn();
     store_->write_snapshot();
     ASSERT_EQ(disk().snapshot(), Disk::Snapshot::kPublished);
+  }
+
+  std::vector<std::string> fetch(replication::LogMark from, replication::LogMark to) {
+    const std::unique_ptr<replication::LogCursor> cursor = disk().open_cursor();
+    cursor->fetch(from, to);
+    store_->write_snapshot();
+    std::vector<std::string> records;
+    while (const auto record = cursor->next_record()) records.emplace_back(*record);
+    return records;
   }
 
   void lose_rings() {
@@ -337,6 +347,36 @@ TEST_F(StoreTest, ASnapshotReplacesTheLogBeforeIt) {
   fs::remove(folder() / kSnapshotName);
   restart();
   EXPECT_TRUE(damaged_);
+}
+
+TEST_F(StoreTest, AnOldLogStaysUntilItIsGivenUp) {
+  restart();
+  for (const bool restarts : {false, true}) {
+    const replication::LogMark start = disk().append("first", {});
+    for (int i = 0; i < 5; ++i) append_synced(std::string(900, 'x'));
+    disk().keep_old_log(true);
+    publish("piece");
+    const replication::LogMark end = disk().synced();
+    if (restarts) restart(true);
+    EXPECT_EQ(fetch(start, end).size(), 5);
+    EXPECT_GT(disk().old_log().space, 4500);
+    disk().keep_old_log(false);
+    store_->write_snapshot();
+    EXPECT_EQ(list_segments(*files_).size(), 1);
+    EXPECT_GT(disk().old_log().start, start);
+  }
+}
+
+TEST_F(StoreTest, ACursorSkipsWhatALaterRunHasReplaced) {
+  options_.segment_bytes = 1 << 20;
+  restart();
+  append_synced("kept");
+  append_synced("old");
+  open();
+  while (disk().load_record()) disk().mark_record();
+  disk().finish_loading(Disk::Ending::kBeforeMarkedRecord);
+  append_synced("new");
+  EXPECT_THAT(fetch({}, disk().synced()), ElementsAre("kept", "new"));
 }
 
 TEST_F(StoreTest, FilesLargeEnoughToPassTheCacheReadBack) {
