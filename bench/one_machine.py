@@ -5,11 +5,12 @@ import contextlib
 import signal
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness import Bench, Cluster, Ports
+from harness import Bench, Cluster, Node, Ports
 from harness.cluster import remove_rings
 
 
@@ -80,6 +81,20 @@ def one_shard(ack_after: str) -> Iterator[Cluster]:
         cluster.start()
         cluster.create(1, 2)
         yield cluster
+
+
+def restart_together(cluster: Cluster, nodes: Sequence[Node], program: str | None = None) -> None:
+    """Each starts again once it has stopped, as under systemd. Returns when the cluster is at full strength."""
+
+    def restart(node: Node) -> None:
+        assert node.terminate() == 0
+        node.program = program or node.program
+        node.start()
+
+    with ThreadPoolExecutor(len(nodes)) as threads:
+        list(threads.map(restart, nodes))
+    for node in nodes:
+        cluster.run("wait", node.address, timeout=1800)
 
 
 def worst_outage(report: dict[str, Any], start: float, end: float) -> float:

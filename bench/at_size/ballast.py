@@ -27,7 +27,7 @@ def compact(nodes: list[Node]) -> None:
     wait_until(lambda: not any(map(compacting, nodes)), "the compactions", PATIENCE)
 
 
-def fill(cluster: Cluster, gigabytes: float) -> None:
+def fill(cluster: Cluster, gigabytes: float, compacted: bool) -> None:
     count = math.ceil(gigabytes / GIGABYTES_A_GENERATOR)
     options = DATA | {"gigabytes": gigabytes / count, "threads": 4, "duration": 0, "no_read_back": True}
     generators = [Bench([cluster.address], cluster.dir.parent, cluster.env, **options) for _ in range(count)]
@@ -38,7 +38,8 @@ def fill(cluster: Cluster, gigabytes: float) -> None:
         for generator in generators:
             generator.close()
     cluster.wait_healthy(PATIENCE)
-    compact(cluster.copies())
+    if compacted:
+        compact(cluster.copies())
     with cluster.primary().connect() as connection:
         keys = [key for key in connection.pipeline([("RANDOMKEY",)] * SAMPLES) if key[:3] in ("pos", "trp")]
     (cluster.dir / "samples").write_text(json.dumps(read(cluster, keys)))

@@ -62,6 +62,9 @@ def parse_arguments() -> argparse.Namespace:
         type=Path,
         help="a folder on the same disk: the first run saves the filled cluster there, and later runs start from it",
     )
+    parser.add_argument(
+        "--uncompacted", action="store_true", help="begin with the long log that filling leaves"
+    )
     parser.add_argument("--logs", type=Path, help="a folder in which to leave the nodes' logs")
     parser.add_argument(
         "--program", help="another executable for the nodes and tools, such as an earlier release"
@@ -73,13 +76,15 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def start_filled(cluster: Cluster, shards: int, gigabytes: float, kept: Path | None) -> None:
+def start_filled(
+    cluster: Cluster, arguments: argparse.Namespace, gigabytes: float, kept: Path | None
+) -> None:
     if kept and kept.exists():
         ballast.copy_folders(kept, cluster.dir)
     else:
         cluster.start()
-        cluster.create(shards, replicas=2)
-        ballast.fill(cluster, gigabytes)
+        cluster.create(arguments.shards, replicas=2)
+        ballast.fill(cluster, gigabytes, not arguments.uncompacted)
         if not kept:
             return
         cluster.stop()
@@ -135,7 +140,7 @@ def main() -> None:
         kept = (
             arguments.keep and arguments.keep / f"{arguments.gigabytes - busy:g}-gb-{arguments.shards}-shards"
         )
-        start_filled(cluster, arguments.shards, arguments.gigabytes - busy, kept)
+        start_filled(cluster, arguments, arguments.gigabytes - busy, kept)
         options = ballast.DATA | {"rate": arguments.rate, "gigabytes": busy, "connections": 0, "threads": 2}
         traffic = Bench(
             [node.address for node in cluster.nodes], folder, cluster.env, duration=86400, **options

@@ -35,7 +35,9 @@ stop() { kill -$2 $(< pid-$machine-$1); wait $(< pid-$machine-$1); }
 systemctl() {
   case $1 in
     enable | start) for unit in "$@"; do [[ $unit != quorate@* ]] || start ${unit#*@}; done ;;
-    restart) stop ${2#*@} TERM; start ${2#*@} ;;
+    restart)
+      for unit in "${@:2}"; do kill $(< pid-$machine-${unit#*@}); done
+      for unit in "${@:2}"; do wait $(< pid-$machine-${unit#*@}); start ${unit#*@}; done ;;
     kill) for port in 7000 7001 7002; do stop $port INT; done ;;
   esac
 }

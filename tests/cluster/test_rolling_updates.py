@@ -9,6 +9,7 @@ import urllib.request
 import pytest
 from harness import wait_until
 from harness.network import drop_packets, private_network
+from one_machine import restart_together
 
 
 def readiness(node):
@@ -35,6 +36,18 @@ def test_a_rolling_update_with_emptied_folders_loses_nothing(make_cluster, load)
         assert node in cluster.copies() and len(cluster.copies()) == 3
     assert traffic.finish()["errors_by_cause"] == {}
     assert cluster.call("GET", "first") == "kept"
+
+
+@pytest.mark.parametrize("racks", [2, 4], ids=["copies-share-racks", "copies-apart"])
+def test_a_whole_rack_restarts_at_once_with_no_error_and_no_full_copy(make_cluster, load, racks):
+    cluster = make_cluster(shards=4, racks=racks)
+    traffic = load(cluster, timeout=20)
+    before = [node.log().count("taking a full copy") for node in cluster.nodes]
+    for rack in sorted({node.rack for node in cluster.nodes}):
+        restart_together(cluster, cluster.rack(rack))
+    assert traffic.finish()["errors_by_cause"] == {}
+    assert [node.log().count("taking a full copy") for node in cluster.nodes] == before
+    cluster.wait_identical()
 
 
 def test_a_node_is_not_ready_until_its_peers_reach_its_announced_address(make_cluster):
