@@ -74,8 +74,9 @@ struct Routing : RoutingHead {
     std::string why;
     bool loading = false;  // One of its copies is reading its disk.
     Tenure tenure;
-    Tenure recovery;  // That an operator's latest recovery began, or zero.
-    SlotSet had;      // As in the Record.
+    Tenure recovery;      // That an operator's latest recovery began, or zero.
+    SlotSet had;          // As in the Record.
+    bool logged = false;  // Its record names a logger.
 
     // Its contact holds none of its data.
     bool has_stand_in() const { return contact != primary && replicas.empty(); }

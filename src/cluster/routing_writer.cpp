@@ -248,7 +248,8 @@ Routing::Shard RoutingWriter::describe_shard(Place place) const {
                        .primary = members.front(),
                        .contact = members.front(),
                        .tenure = record->tenure,
-                       .had = record->had};
+                       .had = record->had,
+                       .logged = record->logger.has_value()};
   if (!record->revivals.empty()) shard.recovery = record->revivals.back().tenure;
   shard.replicas.reserve(members.size() - 1);
   for (std::size_t i = 0; i < members.size(); ++i) {

@@ -71,6 +71,8 @@ std::optional<View> Inspector::view(std::size_t node) {
     for (const Json& id : entry.at("in_sync")) {
       if (by_id.contains(id)) shard.in_sync.push_back(by_id[id]);
     }
+    if (const Json id = entry.value("logger", Json()); id.is_string() && by_id.contains(id))
+      shard.logger = by_id[id];
     if (!shard.in_sync.empty()) view.shards.push_back(std::move(shard));
   }
   return view;

@@ -17,6 +17,7 @@ struct View {
     unsigned number = 0;
     SlotSet slots;
     std::vector<std::size_t> in_sync;  // The primary first.
+    std::optional<std::size_t> logger;
 
     std::size_t primary() const { return in_sync.at(0); }
     Nodes members() const { return {in_sync.begin(), in_sync.end()}; }

@@ -22,6 +22,7 @@ using Scenarios = std::vector<Scenario>;
 
 Scenarios crash_scenarios();
 Scenarios restart_scenarios();
+Scenarios logger_scenarios();
 Scenarios network_scenarios();
 Scenarios machine_scenarios();
 Scenarios sick_scenarios();

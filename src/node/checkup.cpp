@@ -19,7 +19,7 @@ std::string shard_trouble(const Figures& node) {
   const cluster::Routing& routing = node.router.routing();
   const replication::View* const view = node.view;
   if (view == nullptr || view->slots.empty()) return {};
-  if (node.leading && view->in_sync.size() < view->min_copies)
+  if (node.leading && !view->takes_writes())
     return fmt::format("refuses writes until shard {} has {} copies in sync", view->shard.value,
                        view->min_copies);
   for (const cluster::Routing::Shard& shard : routing.shards) {

@@ -19,6 +19,7 @@
 #include "base/time.h"
 #include "replication/holding.h"
 #include "replication/progress.h"
+#include "replication/tail_summary.h"
 
 namespace quorate::replication {
 
@@ -45,6 +46,14 @@ struct Transfer {
   friend bool operator==(const Transfer&, const Transfer&) = default;
 };
 
+// A node that has kept the end of the shard's stream as a logger.
+struct TailSource {
+  CopyId logger;
+  Address address;
+
+  friend bool operator==(const TailSource&, const TailSource&) = default;
+};
+
 // ---- Orders: from the agent to the copy ----
 
 // The newest chosen record of the shard that this node should hold. Sent whenever any field changes; for one
@@ -68,7 +77,14 @@ struct View {
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
   bool contested = false;  // A copy outside `in_sync` may take over, so the voters confirm each round (S19).
-  bool encrypts_ring = false;  // No node can go back to a release that reads only plain rings.
+  bool encrypts_ring = false;        // No node can go back to a release that reads only plain rings.
+  std::optional<Member> logger;      // It syncs every write, in place of a second copy (L1).
+  std::optional<Offset> anchor;      // While the shard may have a logger: where its tail must begin (L2).
+  std::optional<TailSource> splice;  // While the shard has no live copy: a tail for this copy to append (L4).
+
+  bool lacks_full_copies() const { return in_sync.size() < min_copies; }
+  bool takes_writes() const { return !lacks_full_copies() || logger; }
+  bool wants_logger() const { return anchor && !takes_writes(); }
 
   friend bool operator==(const View&, const View&) = default;
 };
@@ -135,7 +151,13 @@ struct Confirmed {
   Round round;
 };
 
-using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew, Confirmed>;
+// The shard can no longer need the tail that this node has kept under that id.
+struct DropTail {
+  CopyId logger;
+};
+
+using Order =
+    std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew, Confirmed, DropTail>;
 
 // ---- Reports: from the copy to the agent ----
 
@@ -177,9 +199,11 @@ struct Status {
   Holding holding;
   // How many Unassigns it has taken, and Views that followed none or one of another shard (S17).
   std::uint64_t obeyed = 0;
+  std::optional<TailSummary> tail;
+  std::vector<Spliced> spliced;  // Emptied once it follows or leads.
 
   QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked,
-                 holding, obeyed)
+                 holding, obeyed, tail, spliced)
   friend bool operator==(const Status&, const Status&) = default;
 };
 
@@ -188,6 +212,7 @@ struct Status {
 struct Admit {
   Tenure tenure;
   Member member;
+  bool logs = false;  // It is to be the logger, and not in sync.
 };
 
 // How a copy is slow.
@@ -234,6 +259,8 @@ struct Abdicate {
 struct Paused {
   PauseId id;
   Position shown;  // As a primary, it has shown nothing beyond this, and shows no more while it is alone.
+  // Every copy that was last in sync has the stream up to here (L2). None if this node wants no logger.
+  std::optional<Offset> anchor;
 };
 
 // The target has committed the last change and the slots are stopped here: drop them (S15). With `copied`

@@ -48,7 +48,8 @@ Instant Copy::turn(Instant now, bool contested) {
     case Snapshotter::Outcome::kPublished:
       ++counters_.snapshots;
       whole_ = true;
-      replacing_old_files_ = false;
+      replacing_old_files_ = unloadable_ = false;
+      tail_.snapshot_published();
       on_disk_.reset();
       compaction_.published(now);
       break;
@@ -72,6 +73,7 @@ void Copy::publish_snapshot(bool contested) {
   const bool early = contested && !whole_;
   const Offset commit = whole_ || contested ? commit_to_log() : stream_.commit;
   if (!snapshotter_.may_publish(early ? stream_.applied : commit)) return;
+  if (!tail_.lets_publish(stream_.shard, stream_.position())) return;
   flush(false);
   write(log::Appended{commit});
   if (early && stream_.applied > commit) {
@@ -95,8 +97,11 @@ void Copy::load(Instant now) {
   logged_commit_ = stream_.commit;
   if (loaded->damaged) {
     whole_ = false;
+    unloadable_ = true;
     write(log::Discarded{});
   }
+  if (loaded->tail && loaded->tail->now.id) tail_.loaded(std::move(*loaded->tail));
+  if (loaded->needs_resumed) write(log::Resumed{});
   write(log::Began{identity_});
   began_ = flush(true);
 }
@@ -176,6 +181,12 @@ void Copy::begin_snapshot(bool walk) {
   const log::SnapshotStart start{identity_,       stream_.shard, stream_.history,   stream_.applied,
                                  commit_to_log(), buffered,      log_index_.spans()};
   snapshotter_.begin(stored(start), walk);
+  tail_.snapshot_began();
+}
+
+void Copy::note_spliced(const Spliced& outcome) {
+  if (spliced_.size() == kMaxSpliced) spliced_.erase(spliced_.begin());
+  spliced_.push_back(outcome);
 }
 
 void Copy::follow(ShardId shard, const History& history, Offset end) {
@@ -197,6 +208,7 @@ void Copy::follow(ShardId shard, const History& history, Offset end) {
   synced_ = std::min(synced_, end);
   for (auto& [mark, offset] : syncing_) offset = std::min(offset, end);
   identity_.log_proofs.clear();
+  spliced_.clear();
   write(log::Adopted{shard, history, end});
   disk_.forget_earlier_rings();
 }
@@ -228,6 +240,7 @@ void Copy::discard(CopyId id, bool free_disk) {
   write(log::Discarded{});
   dirty_keys_.reset();
   lone_writes_.reset();
+  spliced_.clear();
   log_index_.clear();
   stream_.clear({});
   identity_ = {.copy = id, .syncs = identity_.syncs};

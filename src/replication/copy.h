@@ -13,6 +13,7 @@
 #include "replication/lone_writes.h"
 #include "replication/snapshotter.h"
 #include "replication/stats.h"
+#include "replication/tail.h"
 
 namespace quorate::replication {
 
@@ -26,6 +27,15 @@ class Copy {
   Disk& disk() const { return disk_; }
   const Options& options() const { return options_; }
   const std::vector<LogProof>& log_proofs() const { return identity_.log_proofs; }
+
+  Tail& tail() { return tail_; }
+  const Tail& tail() const { return tail_; }
+  // A restart would find a tail that it logged now. Damaged files hide the log until a snapshot replaces
+  // them.
+  bool keeps_tails() const { return !unloadable_ && !disk_.failing(); }
+  // The tails that it has tried to append since it last followed or led (L4).
+  const std::vector<Spliced>& spliced() const { return spliced_; }
+  void note_spliced(const Spliced& outcome);
 
   // Reading its disk, or syncing its new id. Until this ends, only turn() may change it.
   bool loading() const { return loader_ || began_ || reread_after_; }
@@ -169,6 +179,7 @@ class Copy {
   bool partial_ = false;
   bool whole_ = true;
   bool free_disk_ = false;
+  bool unloadable_ = false;
   // A snapshot of other data was sent to be published, which cancelling it may be too late to stop.
   bool replacing_old_files_ = false;
 
@@ -183,6 +194,8 @@ class Copy {
   Offset resting_at_;
   Instant resting_since_{};
   LogMark log_end_;
+  Tail tail_{options_, disk_, log_end_};
+  std::vector<Spliced> spliced_;
   std::string head_;
   LogMark sync_asked_;
   LogMark marked_at_;

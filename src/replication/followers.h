@@ -6,6 +6,7 @@
 
 #include "replication/eviction_policy.h"
 #include "replication/follower_links.h"
+#include "replication/logger_link.h"
 
 namespace quorate::replication {
 
@@ -20,6 +21,9 @@ class Followers {
 
   // Each is false if the link must be closed.
   bool greet(LinkId link, const wire::Hello& hello, Instant now);
+  bool greet(LinkId link, const wire::LoggerHello& hello, Instant now) {
+    return !links_.find(link) && logger_.greet(link, hello, now);
+  }
   bool receive(LinkId link, const wire::Ack& ack, Instant now);
   bool receive(LinkId link, const wire::Wanted& wanted);
   void link_closed(LinkId link, Instant now) { unlink(link, true, now); }
@@ -29,13 +33,14 @@ class Followers {
   void drop_all(Instant now) {
     while (!links_.all().empty()) drop(links_.all().back().downstream.link(), now);
   }
-  void close_links() { links_.close_all(); }
+  void close_links() {
+    links_.close_all();
+    logger_.close();
+  }
 
   // The latest round that the whole wait set has acknowledged.
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
-  std::vector<NodeId> out_of_reach(Instant now) const {
-    return only_reads_possible(now) ? std::vector<NodeId>() : policy_.out_of_reach(now);
-  }
+  std::vector<NodeId> out_of_reach(Instant now) const;
   bool have_same_users() const;  // Every copy that could take over is known to have this copy's.
   // How many of the wait set have last said that their disks have this much.
   std::size_t count_with(Room room) const;
@@ -58,8 +63,8 @@ class Followers {
   bool two_have_synced(Offset end) const;  // This copy, and one of the record.
   // For a move: asks to go on without the followers that have not synced this much.
   void drop_those_without(Offset synced, Instant now);
-  // The oldest part of the stream that a linked follower lacks.
-  Offset needs() const { return links_.needs(); }
+  // The oldest part of the stream that a linked follower lacks, or a logger may.
+  Offset needs() const { return std::min(links_.needs(), logger_.needs()); }
   std::vector<FollowerStats> stats() const;
 
  private:
@@ -78,6 +83,7 @@ class Followers {
   FollowerLinks links_{context_, wait_set_};
   EvictionPolicy policy_;
   CompactionTurns compaction_turns_;
+  LoggerLink logger_{context_, rounds_, wait_set_, policy_.clock()};
   Offset sync_to_;
   Offset inherited_;
   std::map<NodeId, Instant> let_go_until_;  // As Brake::let_go_until, for the later links of these nodes too.

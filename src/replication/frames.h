@@ -121,9 +121,45 @@ struct Receipt {
   QUORATE_FIELDS(frames)
 };
 
+// ---- Logging: the logger connects, and is sent a Welcome and the stream (L1) ----
+
+struct LoggerHello {
+  Epoch epoch;  // Of the record that it knows.
+  NodeId node;
+  CopyId id;
+  // These three describe the tail that it has already, which it may be told to go on with.
+  History history;
+  Offset start;
+  Offset end;
+
+  QUORATE_FIELDS(epoch, node, id, history, start, end)
+};
+
+// ---- Splicing: a full copy connects to a logger (L4) ----
+
+struct Seal {
+  CopyId logger;
+  std::uint64_t users = 0;  // As ShardCopy::users.
+
+  QUORATE_FIELDS(logger, users)
+};
+
+// The logger will acknowledge nothing more. It answers each Ack with Batches from that one's `end`, the last
+// of which has `sync` set.
+struct Sealed {
+  History history;
+  Offset start;
+  Offset end;
+  Offset commit;
+  TailProof proof = TailProof::kNone;
+
+  QUORATE_FIELDS(history, start, end, commit, proof)
+  bool valid() const { return start <= end && proof <= TailProof::kComplete; }
+};
+
 // The order is the wire format: add at the end. A reader skips the kinds that it does not know.
-using Frame =
-    std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt, Wanted>;
+using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt, Wanted,
+                           LoggerHello, Seal, Sealed>;
 
 // Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
 // which has its round, so that nobody has to gather it first.

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxLogProofs = 16;
 }  // namespace
 
 Loader::Loader(const Options& options, Stream& stream, Disk& disk, LogIndex& index)
-    : stream_(stream), disk_(disk), index_(index), step_bytes_(4 * options.frame_bytes) {
+    : stream_(stream), disk_(disk), index_(index), step_bytes_(4 * options.frame_bytes), tail_(options) {
   read_start();
   stream_.dataset.begin_load(disk_.snapshot_bytes());
 }
@@ -63,6 +63,7 @@ Loader::Progress Loader::advance(std::size_t& bytes) {
   if (!next) return Progress::kEnded;
   bytes += next->size();
   const std::optional<log::Record> record = from_stored<log::Record>(*next);
+  if (record) tail_.replay(*record, from, disk_.loaded_mark());
   if (!discarded_) return record ? replay(*record, from) : Progress::kDamaged;
   discarded_ = !record || !std::holds_alternative<log::Resumed>(*record);
   return Progress::kMore;
@@ -113,6 +114,8 @@ Loader::Progress Loader::replay(const log::Record& record, LogMark from) {
                    index_.cut(stream_.end());
                  },
                  [&](const log::Resumed&) { progress = Progress::kDamaged; },
+                 [](const log::TailMarked&) {},
+                 [](const log::TailGrew&) {},
              },
              record);
   return progress;
@@ -121,18 +124,21 @@ Loader::Progress Loader::replay(const log::Record& record, LogMark from) {
 Loader::Result Loader::finish(Progress progress) {
   index_.cut(stream_.end());
   const bool damaged = progress == Progress::kDamaged || stamp_ || disk_.snapshot_damaged();
-  const Disk::Loaded loaded = disk_.finish_loading(damaged      ? Disk::Ending::kUnusable
-                                                   : discarded_ ? Disk::Ending::kBeforeMarkedRecord
-                                                                : Disk::Ending::kAfterLastRecord);
+  // A tail lies among the records of a full copy that was not finished, so then those stay.
+  const bool cut = discarded_ && !tail_.ever_marked;
+  const Disk::Loaded loaded = disk_.finish_loading(damaged ? Disk::Ending::kUnusable
+                                                   : cut   ? Disk::Ending::kBeforeMarkedRecord
+                                                           : Disk::Ending::kAfterLastRecord);
   if (damaged) {
     QUORATE_PROBE("load_damaged");
     stream_.clear({});
     index_.clear();
     return {.damaged = true, .files = loaded};
   }
+  tail_.finish_loading(loaded);
   if (discarded_) {
     QUORATE_PROBE("load_before_unfinished_rebuild");
-    return {.resumable = loaded.gapless, .files = loaded};
+    return {.resumable = loaded.gapless, .needs_resumed = !cut, .files = loaded, .tail = tail_};
   }
   std::vector<LogProof> log_proofs = std::move(identity_.log_proofs);
   const LogProof last{
@@ -151,7 +157,7 @@ Loader::Result Loader::finish(Progress progress) {
                                        [](const LogProof& log_proof) { return log_proof.alone.empty(); });
     if (unmarked != log_proofs.end() - 1) log_proofs.erase(unmarked);
   }
-  return {.log_proofs = std::move(log_proofs), .files = loaded};
+  return {.log_proofs = std::move(log_proofs), .files = loaded, .tail = tail_};
 }
 
 }  // namespace quorate::replication

@@ -5,6 +5,7 @@
 #include "replication/log_index.h"
 #include "replication/log_records.h"
 #include "replication/stream.h"
+#include "replication/tail.h"
 
 namespace quorate::replication {
 
@@ -15,7 +16,9 @@ class Loader {
     bool damaged = false;  // Nothing could be loaded, and the disk needs a new snapshot.
     // It stopped at a Discarded, and a later load would reach a Resumed at the log's end.
     bool resumable = false;
+    bool needs_resumed = false;  // It stopped at a Discarded, and the log goes on after the later records.
     Disk::Loaded files;
+    std::optional<TailState> tail;  // Unless it is damaged.
   };
 
   Loader(const Options& options, Stream& stream, Disk& disk, LogIndex& index);
@@ -36,6 +39,7 @@ class Loader {
   Disk& disk_;
   LogIndex& index_;
   std::size_t step_bytes_;
+  TailState tail_;
   Progress progress_ = Progress::kMore;
   log::Identity identity_;
   bool stopped_ = false;

@@ -87,7 +87,31 @@ struct Applied {
 // count.
 struct Resumed {};
 
-using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs, Applied, Resumed>;
+// From here on, the node's tail is this (L1). Discarded and Resumed do not bear on a tail.
+struct TailMarked {
+  CopyId id;  // None if it has dropped its tail.
+  ShardId shard;
+  Epoch epoch;
+  History history;
+  Offset start;
+  Offset end;  // Earlier records hold the stream between these two.
+  Offset commit;
+  std::optional<TailProof> proof;  // None while it may still grow.
+
+  QUORATE_FIELDS(id, shard, epoch, history, start, end, commit, proof)
+  bool valid() const { return start <= end && proof <= TailProof::kComplete; }
+};
+
+// More of the tail, and the primary's commit mark.
+struct TailGrew {
+  Offset commit;
+  std::string_view bytes;
+
+  QUORATE_FIELDS(commit, bytes)
+};
+
+using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs, Applied, Resumed,
+                            TailMarked, TailGrew>;
 
 // Sets `head` to the stored form of the record. An Appended is given with no bytes and the `size` that it
 // will have, so that they can follow with no copy. It has the same form in every format, and so needs no

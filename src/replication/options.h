@@ -10,6 +10,7 @@ namespace quorate::replication {
 
 struct Options {
   AckAfter ack_after = AckAfter::kDisk;  // What the node asks for at first. The shard's record decides.
+  bool log_first = true;  // A shard that this copy is left to lead alone takes writes through a logger (L1).
   Timing timing;
   Duration round_gap = 250us;     // While a round is in flight, commands gather this long for the next.
   unsigned round_crowd = 8;       // If this many have gathered, they do so even after that round has ended.

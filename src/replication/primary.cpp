@@ -109,6 +109,9 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
                           return hello.tenure == tenure_ && !has_lost_the_voters(now) &&
                                  followers_.greet(link, hello, now);
                         },
+                        [&](const wire::LoggerHello& hello) {
+                          return !has_lost_the_voters(now) && followers_.greet(link, hello, now);
+                        },
                         [&](const wire::Offer& offer) { return accept(link, offer); },
                         [&](const wire::MoveChunk& chunk) {
                           return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
@@ -231,7 +234,8 @@ Instant Primary::move_slots(Instant now) {
         context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
-  if (inbound_ && !inbound_->turn(may_write && shortage_ == Shortage::kNone, now)) close_inbound();
+  const bool takes_slots = may_write && !view.lacks_full_copies() && shortage_ == Shortage::kNone;  // L6
+  if (inbound_ && !inbound_->turn(takes_slots, now)) close_inbound();
   // The target would serve a partly restored slot.
   const Withheld* withheld = context_.copy.stream().dataset.withheld();
   if (view.outgoing && view.outgoing->target && !outbound_ &&

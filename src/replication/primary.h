@@ -51,7 +51,7 @@ class Primary {
   void stop();
 
  private:
-  bool below_min_copies() const { return context_.view->in_sync.size() < context_.view->min_copies; }
+  bool below_min_copies() const { return !context_.view->takes_writes(); }
   Gate admits(bool write, Instant now) const;
   void release(Instant now);
   void ask_voters(Instant now);

@@ -40,6 +40,8 @@ struct Stats {
   std::optional<std::uint64_t>
       disk_bytes;  // The most that its log and snapshot could take, if that is known.
   std::optional<std::uint64_t> disk_free_bytes;
+  Position tail_end;  // Of `status.tail`, also while that is open.
+  Offset tail_synced;
   std::vector<FollowerStats> followers;  // A primary's.
   Counters counters;
 };

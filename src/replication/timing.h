@@ -73,6 +73,7 @@ struct Timing {
   Duration longest_probation = 16s;
   Duration forgive_after = 60s;
   Duration report_advance_every = 250ms;
+  Duration log_after = 100ms;  // Of catching up, before a whole copy offers to be its shard's logger.
 
   Duration patience(bool bulk) const { return bulk ? bulk_patience : link_patience; }
 };

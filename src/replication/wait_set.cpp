@@ -22,9 +22,11 @@ std::vector<Member> WaitSet::follow(const View& view) {
   for (const Member& member : view.in_sync) {
     if (member.copy != view.primary && find(member.copy) == nullptr) entries_.push_back({member});
   }
+  if (view.logger && find(view.logger->copy) == nullptr)
+    entries_.push_back({.member = *view.logger, .logs = true});
   std::vector<Member> dropped;
   for (Entry& entry : entries_) {
-    const bool named = std::ranges::find(view.in_sync, entry.member) != view.in_sync.end();
+    const bool named = std::ranges::count(view.in_sync, entry.member) > 0 || view.logger == entry.member;
     if (std::exchange(entry.in_record, named) && !named) dropped.push_back(entry.member);
     if (QUORATE_BROKEN("S2_newer")) entry.admission = Admission::kNone;
   }
@@ -45,9 +47,9 @@ void WaitSet::receive(CopyId copy, const wire::Ack& ack) {
   entry->users = ack.users;
 }
 
-void WaitSet::begin_admission(const Member& member, const wire::Ack& ack) {
+void WaitSet::begin_admission(const Member& member, const wire::Ack& ack, bool logs) {
   QUORATE_CHECK(find(member.copy) == nullptr);
-  entries_.push_back({.member = member, .admission = Admission::kBegun});
+  entries_.push_back({.member = member, .admission = Admission::kBegun, .logs = logs});
   receive(member.copy, ack);
 }
 
@@ -78,6 +80,7 @@ Round WaitSet::acknowledged(Round sealed) const {
   Round slowest = contested_ ? by_voters_ : sealed;
   for (const Entry& entry : entries_) {
     if (!entry.in_record && QUORATE_BROKEN("S3_wait_set")) continue;
+    if (entry.logs && QUORATE_BROKEN("L1_rounds")) continue;
     if (QUORATE_BROKEN("S1_any") && entry.acknowledged == sealed) return sealed;
     slowest = std::min(slowest, entry.acknowledged);
   }

@@ -22,19 +22,20 @@ class WaitSet {
     Round acknowledged;
     Offset synced;
     std::uint64_t users = 0;
+    bool logs = false;  // It is a logger, and no copy (L1).
   };
 
   const std::vector<Entry>& entries() const { return entries_; }
   const Entry* find(CopyId copy) const;
 
-  // Takes the in-sync set of a chosen record. Returns the followers that it drops.
+  // Takes the in-sync set and the logger of a chosen record. Returns the followers that it drops.
   std::vector<Member> follow(const View& view);
   void receive(CopyId copy, const wire::Ack& ack);
 
   void confirmed_by_voters(Round round) { by_voters_ = std::max(by_voters_, round); }
 
   // The copy is waited for from now on. `ack` is its latest.
-  void begin_admission(const Member& member, const wire::Ack& ack);
+  void begin_admission(const Member& member, const wire::Ack& ack, bool logs = false);
   // True, once, when the copy holds all that has been released or called synced. It may then be claimed.
   bool ask_to_admit(CopyId copy, Round confirmed);
   // Each ends an admission at the stage that allows it, and is true if the copy has left the set.

@@ -1,5 +1,6 @@
 """No reply rests on a write that fewer than the minimum of copies have had."""
 
+import pytest
 from harness import wait_until
 
 CHARGE = ("ONCE", "{k}token", 600_000, "SET", "{k}", "new")
@@ -71,8 +72,11 @@ def test_a_read_of_a_lone_write_waits_for_a_second_copy(make_cluster):
         assert transaction.read() == ["new"]
 
 
-def test_a_repeat_is_answered_only_once_a_lent_replica_has_caught_up(cluster):
-    primary, *replicas = cluster.copies(cluster.shard_of("k"))
+@pytest.mark.parametrize("log_first", ["no", "yes"])
+def test_a_repeat_is_answered_only_once_a_lent_replica_has_the_write(make_cluster, log_first):
+    cluster = make_cluster(log_first=log_first)
+    shard = cluster.shard_of("k")
+    primary, *replicas = cluster.copies(shard)
     with primary.connect() as client:
         client.pipeline(("SET", f"{{k}}{n}", "v" * 1_000_000) for n in range(60))
         for replica in replicas:
@@ -85,7 +89,8 @@ def test_a_repeat_is_answered_only_once_a_lent_replica_has_caught_up(cluster):
             return reply
 
         wait_until(answered, "a replica to catch up")
-    assert primary.call("WAIT", 0, 1) > 0
+    logged = log_first == "yes" and primary.admin("STATUS")["shards"][shard]["logger"]
+    assert logged or primary.call("WAIT", 0, 1) > 0
 
 
 def test_a_refused_read_fails_no_other_read_on_a_gateways_link(make_cluster):

@@ -1,6 +1,7 @@
 #include "sim/health.h"
 
 #include "cluster/healing/resharding.h"
+#include "sim/loggers.h"
 #include "sim/words.h"
 
 namespace quorate::sim {
@@ -145,7 +146,7 @@ RollHealth roll_health(const World& world) {
 bool a_shard_is_past_proof(const World& world) {
   return std::ranges::any_of(world.records.newest(), [&](const auto& shard) {
     const Record& record = shard.second;
-    if (world.holder(record.primary()) != nullptr) return false;
+    if (world.holder(record.primary()) != nullptr || logger_brings_back(world, record)) return false;
     const bool all_heard =
         std::ranges::all_of(record.in_sync, [&](const auto& member) { return is_heard_of(world, member); });
     return !world.records.can_come_back(record, world.always_synced() && all_heard) ||
@@ -221,6 +222,7 @@ std::optional<Violation> loose_end(const World& world) {
     if (world.process(node)->agent().map().digest() != map.digest())
       return Violation{"maps differ", fmt::format("n0 and n{}", node)};
     const replication::Status status = world.process(node)->data().replica().stats().status;
+    if (status.tail) return Violation{"a tail is never dropped", fmt::format("n{}", node)};
     if (status.phase != Phase::kIdle && !map.recorded(world.machine(node).folder.id))
       return Violation{"a spare is not idle", fmt::format("n{}", node)};
   }

@@ -67,6 +67,9 @@ class Network {
   // The fate of one packet. Empty if it is lost.
   std::optional<Passage> pass(NodeNumber from, NodeNumber to, Packets kind, std::size_t bytes = 0);
 
+  // How long the pieces of a full copy are held up, as if the shard were a large one.
+  Duration copy_time{};
+
  private:
   struct Rule {
     std::vector<bool> from;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/health.h"
+#include "sim/loggers.h"
 
 namespace quorate::sim {
 
@@ -85,8 +86,9 @@ bool recover(World& world, NodeNumber node, const Nodes& gone) {
     const auto damaged = [&](const cluster::Member& member) {
       return world.records.copy(member.copy).damaged;
     };
-    world.history.accept_loss(record.incoming ? record.slots | record.incoming->slots : record.slots,
-                              std::ranges::none_of(record.in_sync, damaged));
+    world.history.accept_loss(
+        record.incoming ? record.slots | record.incoming->slots : record.slots,
+        std::ranges::none_of(record.in_sync, damaged) || logger_keeps_every_write(world, record));
   }
   return true;
 }

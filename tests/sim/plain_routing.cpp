@@ -54,6 +54,7 @@ class PlainRoutingBuilder {
     Routing::Shard shard{
         .id = record.shard(), .epoch = record.epoch, .slots = record.slots, .tenure = record.tenure};
     shard.had = record.had;
+    shard.logged = record.logger.has_value();
     if (!record.revivals.empty()) shard.recovery = record.revivals.back().tenure;
     shard.primary = shard.contact = index_of(record.primary().node);
     for (const Member& member : record.in_sync) {

@@ -22,7 +22,7 @@ void vary(Random& random, T& setting, std::initializer_list<std::type_identity_t
 void draw_small_shape(Random& random, Plan& plan) {
   plan.shards = one_of(random, {1U, 1U, 2U, 2U, 3U, 3U, 3U, 3U, 4U, 5U});
   plan.replicas = one_of(random, {0U, 1U, 1U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 3U});
-  if (plan.mix == Mix::kOlderFolders) {
+  if (plan.mix == Mix::kOlderFolders || plan.mix == Mix::kSecondDeaths) {
     plan.shards = std::max(plan.shards, 3U);
     plan.replicas = std::max(plan.replicas, 2U);
   }

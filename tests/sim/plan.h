@@ -13,8 +13,8 @@
 namespace quorate::sim {
 
 // The faults that a seed favours. Each hundred million seeds take the next mix.
-enum class Mix { kGeneral, kRestarts, kOlderFolders, kCongestion };
-inline constexpr std::size_t kMixes = 4;
+enum class Mix { kGeneral, kRestarts, kOlderFolders, kCongestion, kSecondDeaths };
+inline constexpr std::size_t kMixes = 5;
 inline constexpr std::uint64_t kSeedsPerMix = 100'000'000;
 
 enum class Scenario {

@@ -41,6 +41,7 @@ void visit_fields(auto& plan, const auto& visit) {
   visit("rebuilds_per_host", plan.cluster.rebuilds_per_host);
   visit("large_roll", plan.cluster.large_roll);
   visit("restart_wait", plan.cluster.restart_wait);
+  visit("log_first", plan.replication.log_first);
   visit("ack_after", plan.replication.ack_after);
   visit("rounds_in_flight", plan.replication.rounds_in_flight);
   visit("few_writes", plan.replication.few_writes);
@@ -72,7 +73,9 @@ void visit_fields(auto& plan, const auto& visit) {
   visit("faults", plan.faults.weights);
 }
 
-std::vector<std::string> names(Mix /*any*/) { return {"general", "restarts", "older_folders", "congestion"}; }
+std::vector<std::string> names(Mix /*any*/) {
+  return {"general", "restarts", "older_folders", "congestion", "second_deaths"};
+}
 std::vector<std::string> names(Scenario /*any*/) { return {"open", "faults", "promotions", "sickness"}; }
 std::vector<std::string> names(Folders /*any*/) {
   return {"copies", "witnessed_images", "images", "unsealed"};

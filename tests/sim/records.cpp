@@ -111,6 +111,7 @@ void Records::saw(NodeNumber node, const replication::Status& status, bool disk_
     check_discard(node, kept);
   copies_[status.copy].node = node;
   live_copies_[node] = status.copy;
+  if (status.tail) copies_[status.tail->id].node = node;
   for (const replication::LogProof& log_proof : status.log_proofs) {
     if (log_proof.complete && !(disk_troubled && status.disk_failing)) copies_[log_proof.copy].proved = true;
   }
@@ -140,6 +141,7 @@ bool Records::can_come_back(const Record& record, bool by_synced_logs) const {
     if (fate.proved || !fate.lost_power || record.alone) return true;
     ++logs;
   }
+  if (record.logger && !copy(record.logger->copy).damaged) ++logs;
   return by_synced_logs && logs >= 2;
 }
 
@@ -175,6 +177,15 @@ bool Records::has_been_bare_since(Tenure tenure) const {
   const auto chain = chosen_.at(cluster::shard_of(Epoch(tenure.value))) | std::views::values;
   return std::ranges::any_of(
       chain, [&](const Record& record) { return record.tenure > tenure && record.has_no_slots(); });
+}
+
+Tenure Records::last_tenure_with_replicas(const Record& record) const {
+  Tenure last;
+  for (const auto& [epoch, earlier] : chosen_.at(record.shard())) {
+    if (epoch <= record.epoch && earlier.in_sync.size() > 1 && earlier.revivals == record.revivals)
+      last = earlier.tenure;
+  }
+  return last;
 }
 
 const Record* Records::owner(Slot slot) const {

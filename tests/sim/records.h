@@ -62,6 +62,8 @@ class Records {
   std::pair<std::set<NodeId>, std::set<NodeId>> nodes_since(ShardId shard, Epoch since) const;
   // The shard has had no slots in a later tenure, so it may have been formed again with no data.
   bool has_been_bare_since(Tenure tenure) const;
+  // Of the last record up to this one that had two copies in sync. None if a recovery has come since.
+  Tenure last_tenure_with_replicas(const cluster::Record& record) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
   // Null while the slot is between owners.

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "replication/frames.h"
+
 namespace quorate::sim {
 namespace {
 
 constexpr Duration kRetransmitAfter = 200ms;
 constexpr Duration kReconnectAfter = 1s;
 constexpr unsigned kConnectTries = 5;
+constexpr Duration kLookAtHeldCopyEvery = 50ms;
 
 }  // namespace
 
@@ -76,10 +79,34 @@ void Socket::deliver(std::size_t size) {
   transmit();
 }
 
+// All that has come, unless Network::copy_time holds it up.
+std::size_t Socket::readable_bytes() {
+  std::size_t readable = 0;
+  if (!seen_first_frame_ && !arrived_.empty() && network_.copy_time > 0us) {
+    std::string_view rest = arrived_;
+    const auto frame = replication::wire::Reader(SIZE_MAX).next(rest);
+    const auto* welcome = frame ? std::get_if<replication::wire::Welcome>(&*frame) : nullptr;
+    if (!frame && arrived_.size() < window_) return 0;
+    if (welcome != nullptr && (welcome->rebuild || welcome->from == Offset())) copy_began_ = stage_.now();
+    readable = arrived_.size() - rest.size();
+  }
+  seen_first_frame_ |= !arrived_.empty();
+  if (copy_began_ && stage_.now() >= *copy_began_ + network_.copy_time) copy_began_.reset();
+  if (!copy_began_) return arrived_.size();
+  if (stage_.now() >= look_again_at_) {
+    look_again_at_ = stage_.now() + kLookAtHeldCopyEvery;
+    stage_.after(kLookAtHeldCopyEvery, [this] {
+      if (!closed_) listener_.readable();
+    });
+  }
+  return readable;
+}
+
 bool Socket::read(std::string& bytes) {
-  bytes += arrived_;
-  if (!arrived_.empty() && !peer_->closed_ && !peer_->unsent_.empty()) peer_->listener_.writable();
-  arrived_.clear();
+  const std::size_t size = readable_bytes();
+  bytes.append(arrived_, 0, size);
+  if (size > 0 && !peer_->closed_ && !peer_->unsent_.empty()) peer_->listener_.writable();
+  arrived_.erase(0, size);
   return !ended_;
 }
 

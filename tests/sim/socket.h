@@ -52,6 +52,7 @@ class Socket {
  private:
   void try_to_connect(NodeNumber to, std::function<Greeting()> greet, unsigned tries_left);
   void transmit();
+  std::size_t readable_bytes();
   void deliver(std::size_t size);
   void end_stream();
 
@@ -68,6 +69,9 @@ class Socket {
   std::string arrived_;
   replication::PacketCounts packets_;
   Duration retransmit_after_{};
+  bool seen_first_frame_ = false;
+  std::optional<Instant> copy_began_;  // If that frame began a full copy.
+  Instant look_again_at_{};
   bool transmitting_ = false;
   bool closed_ = false;    // Its owner is done with it.
   bool owes_end_ = false;  // The far end has yet to hear of that.

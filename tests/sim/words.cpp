@@ -37,6 +37,11 @@ std::string move_words(const char* direction, const std::optional<Move>& move) {
   return move ? fmt::format(", {} {:x}: {}", direction, move->id.value, move->slots.text()) : "";
 }
 
+std::string logger_words(const World& world, const cluster::Record& record) {
+  return (record.anchor ? fmt::format(", anchor {}", record.anchor->value) : "") +
+         (record.logger ? ", logger " + member_words(world, std::array{*record.logger}) : "");
+}
+
 std::string view_words(const World& world, const View& view) {
   return fmt::format("view of shard {}, epoch {}, tenure {}, led by {}, {}{}{}{}", view.shard.value,
                      view.epoch.value, view.tenure.value, view.primary_address.host,
@@ -95,6 +100,13 @@ std::string words(const Status& status) {
     text += fmt::format(", remnant {}{}{}", words(log_proof.copy), log_proof.complete ? " complete" : "",
                         log_proof.synced ? " synced" : "");
   }
+  if (const std::optional<TailSummary>& tail = status.tail) {
+    text +=
+        fmt::format(", tail {} of tenure {} from {}", words(tail->id), tail->tenure.value, tail->start.value);
+    if (tail->end) text += fmt::format(" to {}", tail->end->offset.value);
+  }
+  for (const Spliced& spliced : status.spliced)
+    text += fmt::format(", {} {}", spliced.proof ? "spliced" : "short of", words(spliced.logger));
   return text + (status.on_disk ? "" : ", not on disk") + (status.disk_failing ? ", disk failing" : "");
 }
 
@@ -102,8 +114,9 @@ std::string words(const World& world, const cluster::Record& record) {
   return fmt::format(
       "shard {}, epoch {}, tenure {}, {}, slots {}{}{}{}{}", record.shard().value, record.epoch.value,
       record.tenure.value, member_words(world, record.in_sync), record.slots.text(),
-      record.alone ? ", alone " + brief(record.alone) : "", move_words("outgoing", record.outgoing),
-      record.outgoing && record.outgoing->dropped ? " dropped" : "", move_words("incoming", record.incoming));
+      (record.alone ? ", alone " + brief(record.alone) : "") + logger_words(world, record),
+      move_words("outgoing", record.outgoing), record.outgoing && record.outgoing->dropped ? " dropped" : "",
+      move_words("incoming", record.incoming));
 }
 
 std::string words(const World& world, const Order& order) {

@@ -1,5 +1,6 @@
 // What the world does with each step that a process tells it of.
 #include "base/testing.h"
+#include "sim/loggers.h"
 #include "sim/words.h"
 #include "sim/world.h"
 
@@ -99,6 +100,10 @@ void World::answered(Tenure tenure, Offset end) {
 }
 
 void World::received(NodeNumber node, const replication::Status& status) {
+  if (status.tail) {
+    Position& furthest = received_[status.tail->shard][node];
+    furthest = std::max(furthest, process(node)->data().replica().stats().tail_end);
+  }
   if (!status.shard) return;
   Position& furthest = received_[*status.shard][node];
   furthest = std::max(furthest, status.position);
@@ -106,8 +111,9 @@ void World::received(NodeNumber node, const replication::Status& status) {
 
 // N10.
 void World::check_copies_had(WriteId write, const replication::View& view) {
-  if (view.in_sync.size() >= view.min_copies) return;
+  if (!view.lacks_full_copies()) return;
   const Origin& origin = origins_.at(write);
+  if (view.logger && origin.shard == view.shard) check_logger_holds(*this, view, origin.position.offset);
   const auto had_it = [&](const auto& other) {
     return other.first != origin.node && other.second >= origin.position;
   };

@@ -35,6 +35,7 @@ drill::Scenarios all_scenarios(const std::vector<std::string>& faults) {
   drill::Scenarios all;
   for (const drill::Scenarios& family : {drill::crash_scenarios(),
                                          drill::restart_scenarios(),
+                                         drill::logger_scenarios(),
                                          drill::network_scenarios(),
                                          drill::machine_scenarios(),
                                          drill::sick_scenarios(),

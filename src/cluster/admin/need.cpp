@@ -9,6 +9,9 @@ namespace {
 
 std::optional<ShardId> shard_that_counts_on(const Map& map, const NodeEntry& node) {
   if (const Record* record = map.recorded(node.id)) return record->shard();
+  if (const Record* logged = node.tail ? map.record(node.tail->shard) : nullptr;
+      logged && (logged->logged_by(node.id) || is_dead(map, logged->shard())))
+    return logged->shard();
   if (node.shard && is_dead(map, *node.shard)) return node.shard;
   if (node.idle_data && is_dead(map, node.idle_data->shard)) return node.idle_data->shard;
   return std::nullopt;

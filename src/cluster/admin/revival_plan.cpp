@@ -7,6 +7,7 @@
 #include "cluster/healing/census.h"
 #include "cluster/state/dead_shards.h"
 #include "cluster/state/succession.h"
+#include "cluster/state/tails.h"
 
 namespace quorate::cluster {
 namespace {
@@ -87,8 +88,8 @@ RevivalPlanner::Nodes RevivalPlanner::survivors_of(const Record& record) const {
 RevivalPlanner::Nodes RevivalPlanner::out_of_reach_of(const Record& record) const {
   Nodes nodes;
   for (const NodeEntry& node : map_.nodes()) {
-    const bool held =
-        record.find(node.id) || node.shard == record.shard() || node.holds_data_of(record.shard());
+    const bool held = record.find(node.id) || record.logged_by(node.id) || node.shard == record.shard() ||
+                      node.holds_data_of(record.shard());
     if (held && out_of_reach(&node)) nodes.push_back(&node);
   }
   return nodes;
@@ -103,7 +104,8 @@ std::optional<ShardId> RevivalPlanner::awaited_by(const Record& record) const {
 // No scope overrides what a node in reach may hold. An operator who would do without it stops it.
 std::string RevivalPlanner::why_leave_alone(const Record& record, const RecoveryScope& scope) const {
   for (const auto& [id, holding] : holdings_) {
-    if (holding.may_have_data_of(record.shard())) {
+    if (holding.may_have_data_of(record.shard()) ||
+        (record.logged_by(id) && holding.state == State::kUnread)) {
       return fmt::format("{} {}, and may hold its data. {}", map_.name(id), why_unknown(holding.state),
                          holding.state == State::kUnsaved
                              ? "Make room there and run recover again. If you restart that node instead, it "
@@ -188,6 +190,29 @@ std::string RevivalPlanner::risk_of_moves(const Record& record, const NodeEntry*
                                   slots.size(), longest_ranges(empty).text()));
 }
 
+// A survivor splices every tail that it can by itself, before its shard is called down.
+std::string RevivalPlanner::risk_to_outsider(const Record& record, const NodeEntry* survivor) const {
+  const IdleData data = survivor->idle_data.value_or(IdleData());
+  if (proof_by_logger(record, data) >= replication::TailProof::kSynced) {
+    return fmt::format(
+        "nothing, unless the logger's disk was rolled back: the best survivor has copied the "
+        "whole log that {} has kept",
+        map_.name(record.logger->node));
+  }
+  const bool has_a_tail =
+      std::ranges::any_of(data.spliced, [](const auto& each) { return bool(each.proof); });
+  std::string risk = has_a_tail ? "the best survivor had fallen out of sync, and has since copied a logger's "
+                                  "log: any write after the end of that log is lost"
+                                : "the best survivor had fallen out of sync: every write since then is lost";
+  if (record.logger && !has_a_tail) {
+    risk += fmt::format(". Its logger {} {}", map_.name(record.logger->node),
+                        splice_of(data, record.logger->copy)
+                            ? "has the latest writes, but they fit only a copy that was last in sync"
+                            : "had the latest writes, so first start that node if its folder is intact");
+  }
+  return risk + risk_of_moves(record, survivor);
+}
+
 std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
   const Record& record = *plan.record;
   if (!plan.left_alone.empty()) return "nothing, since it is left alone. " + plan.left_alone;
@@ -218,9 +243,9 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
   std::string risk =
       !holding_of(plan.choice).has_data_of(record.shard())
           ? "no node in reach holds its data: its slots come back empty"
-      : !record.find(plan.choice->id)
-          ? "the best survivor had fallen out of sync: every write since then is lost" +
-                risk_of_moves(record, plan.choice)
+      : !record.find(plan.choice->id) ? risk_to_outsider(record, plan.choice)
+      : record.logger && damage.empty()
+          ? "nothing, unless its disk was rolled back: as the only full copy, this node synced every write"
       : !damage.empty()
           ? "writes acknowledged after the end of this node's log are lost, even those followed by WAITAOF"
           : "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are "

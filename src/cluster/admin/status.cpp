@@ -189,6 +189,7 @@ class Report {
             {"primary", record.primary().node.hex()},
             {"in_sync", cluster::json_of(in_sync)},
             {"joining", cluster::json_of(joining)},
+            {"logger", record.logger ? Json(record.logger->node.hex()) : Json()},
             {"move", std::move(move)},
             {"ack_after", survives_power_cut(map_, record) ? "disk" : "memory"}};
   }

@@ -62,6 +62,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
   entry.stalled = facts.stalled;
+  entry.tail = status.tail;
+  entry.tail_standing = status.tail ? facts.log_standing : Standing::kUnsealed;
   entry.idle_data.reset();
   // A copy that stopped before its first batch has log proofs and no shard. Its empty log is a log like any
   // other.
@@ -75,7 +77,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
                                !status.on_disk && status.position.tenure,
                                facts.log_standing,
                                facts.known_committed,
-                               facts.resealing};
+                               facts.resealing,
+                               status.spliced};
   }
   const Record* record = map_.home_record();
   const bool proven = record && !record->retired() && !proof_of_log(map_, *record, entry).empty();
@@ -111,7 +114,8 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
                         entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
-                       entry.unmarked != shown.unmarked || entry.vitals.problems != shown.vitals.problems ||
+                       entry.unmarked != shown.unmarked || entry.tail != shown.tail ||
+                       entry.vitals.problems != shown.vitals.problems ||
                        entry.vitals.stand_in_port != shown.vitals.stand_in_port;
   owed_ = std::max(owed_, pressing  ? Audience::kEveryoneNow
                           : notable ? Audience::kEveryone

@@ -6,6 +6,8 @@
 #include "base/testing.h"
 #include "cluster/state/dead_shards.h"
 #include "cluster/state/doubt.h"
+#include "cluster/state/succession.h"
+#include "cluster/state/tails.h"
 
 namespace quorate::cluster {
 
@@ -15,8 +17,10 @@ void Assignment::on_status(const replication::Status& status) {
   // elsewhere.
   const bool starting = !status_ || status_->phase == Phase::kLoading;
   if (starting && status.shard) wanted_shard_ = bound_ = status.shard;
+  if (starting && status.tail) wanted_shard_ = bound_ = status.tail->shard;
   if (status.phase == Phase::kFollowing || status.phase == Phase::kLeading) may_rebuild_ = false;
   status_ = status;
+  if (status.tail && status.tail->id == dropped_tail_) status_->tail.reset();
   orders_.on_status(status);
   stale_ = true;
 }
@@ -61,6 +65,7 @@ void Assignment::on(const Sender&, const Released& released) {
   const Tenure latest =
       std::max(map_.record(*bound_)->tenure, status_->shard == bound_ ? status_->position.tenure : Tenure());
   if (record.tenure != latest) return;
+  if (status_->tail && status_->tail->shard == bound_) drop_tail();
   enter(Joining{record.shard()});  // Until the next turn finds where it goes.
   bound_.reset();
   stale_ = true;
@@ -95,6 +100,27 @@ const Record* Assignment::naming_record() const {
 // Whatever else it was told, it then goes back to that shard, and takes no full copy of another.
 bool Assignment::holds_last_data() const {
   return status_->holding.position.tenure && is_dead(map_, *status_->holding.shard);
+}
+
+// Its entry stops showing the tail at once, so no primary can name it while the order is on its way (S17).
+void Assignment::drop_tail() {
+  dropped_tail_ = std::exchange(status_->tail, std::nullopt)->id;
+  orders_.add(replication::DropTail{dropped_tail_});
+}
+
+// A tail may hold the second copy of acknowledged writes, also after a record has dropped its logger. So it
+// ties this node to its shard until that has enough full copies, or a primary releases the node.
+void Assignment::review_tail() {
+  if (!status_->tail) return;
+  const replication::TailSummary& tail = *status_->tail;
+  const Record* record = map_.record(tail.shard);
+  if (!record || record->retired() || holds_nothing(map_, *record) ||
+      (record->epoch > tail.epoch && record->in_sync.size() >= map_.min_copies()))
+    return drop_tail();
+  // Only a recovery or an older folder gives it both. The tail would keep it from following and compacting.
+  const Record* own = naming_record();
+  if (own && own != record && (own->find(status_->copy) || record->tenure > tail.tenure)) return drop_tail();
+  bound_ = tail.shard;
 }
 
 // A node that wants to go elsewhere waits for its primary's word, unless there is no primary to give it.
@@ -133,6 +159,7 @@ void Assignment::choose_home() {
     least_version_ = std::max(least_version_, map_.record(shard)->find(map_.id)->since);
   }
   if (proposer_.unsettled()) return;
+  review_tail();
   if (const Record* record = naming_record()) {
     if (!reassigned_ || wanted_shard_ == record->shard()) {
       wanted_shard_ = record->shard();
@@ -154,7 +181,8 @@ void Assignment::choose_home() {
   const Record* wished = wanted_shard_ ? map_.record(*wanted_shard_) : nullptr;
   if (wished && wished->retired()) wanted_shard_.reset();
   if (wished && (!holds_nothing(map_, *wished) || map_.live_copies(*wished) > 0)) founding_ = false;
-  enter(wanted_shard_ && !map_.self().draining ? State(Joining{*wanted_shard_}) : Spare{});
+  const bool stays = !map_.self().draining || (wished && wished->logged_by(map_.id));
+  enter(wanted_shard_ && stays ? State(Joining{*wanted_shard_}) : Spare{});
 }
 
 // To lead a shard with no primary to copy from, a node first gives up the data of its last one.
@@ -205,6 +233,11 @@ void Assignment::order_view(const Record& record) {
   if (view.contested)
     view.min_copies = std::max(view.min_copies, 2U);  // Also if the minimum has since fallen.
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
+  if (record.logger) view.logger = {record.logger->copy, record.logger->node};
+  view.anchor = record.anchor;
+  if (const NodeEntry* source = tail_to_splice(map_, record, map_.self());
+      source && proof_of_log(map_, record, map_.self()).empty())
+    view.splice = {source->tail->id, source->address};
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
   if (const auto& move = record.outgoing; move && !move->dropped && move->id != withdrawn_) {

@@ -74,6 +74,8 @@ class Assignment {
   const Record* naming_record() const;
   bool holds_last_data() const;  // Of a dead shard.
   bool must_empty() const;
+  void review_tail();
+  void drop_tail();
   void review_bond();
   void enter(State state);
   void ask_to_quit(Quitting& quitting);
@@ -112,6 +114,7 @@ class Assignment {
   bool discarded_ = false;
   CopyId reread_;  // The last that was told to.
   CopyId ended_;   // Likewise.
+  CopyId dropped_tail_;
 };
 
 }  // namespace quorate::cluster

@@ -19,6 +19,7 @@ class Orders {
   void add(replication::Resume resume) { orders_.emplace_back(resume); }
   void add(replication::Reread reread) { orders_.emplace_back(reread); }
   void add(replication::StartAnew anew) { orders_.emplace_back(anew); }
+  void add(replication::DropTail drop) { orders_.emplace_back(drop); }
   std::vector<replication::Order> take() { return std::exchange(orders_, {}); }
 
   void on_status(const replication::Status& status);

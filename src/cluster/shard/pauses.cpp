@@ -28,6 +28,7 @@ void Pauses::on(const replication::Paused& paused) {
   if (!pause_ || pause_->id != paused.id) return;
   pause_->paused = true;
   pause_->shown = paused.shown;
+  pause_->anchor = paused.anchor;
   // However long the drain took, the candidate needs time to hear of it and claim.
   pause_->deadline = std::max(pause_->deadline, timers_.now() + timing_.pause_limit / 2);
   if (yielding()) outbox_.send(pause_->candidate, Yielded{pause_->epoch});

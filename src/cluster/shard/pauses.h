@@ -20,7 +20,9 @@ class Pauses {
 
   // Asks for the mark if that has not been done. Returns its id once it is synced.
   replication::PauseId mark_alone();
-  Position shown() const { return pause_->shown; }  // Once it is.
+  // These two, once it is.
+  Position shown() const { return pause_->shown; }
+  std::optional<Offset> anchor() const { return pause_->anchor; }
   // Starts to drain for this candidate, or tells it that the drain is done. Another candidate is ignored
   // meanwhile.
   void yield_to(const NodeId& candidate, const Record& record);
@@ -42,6 +44,7 @@ class Pauses {
     Instant deadline;
     bool paused = false;
     Position shown;
+    std::optional<Offset> anchor;
   };
 
   void begin(replication::Pause::Kind kind, const NodeId& candidate);

@@ -13,6 +13,10 @@ namespace {
 
 constexpr unsigned kTries = 4;  // Of offers to a target, before the path to it is doubted.
 
+bool waits_for(const Record& record, const auto& copy_or_node) {
+  return record.find(copy_or_node) || record.logged_by(copy_or_node);
+}
+
 }  // namespace
 
 void PendingChanges::follow_tenure() {
@@ -35,7 +39,7 @@ void PendingChanges::on(const replication::Admit& admit) {
                 [&](const Eviction& eviction) { return eviction.wish.copy == admit.member.copy; });
   if (std::ranges::find(pending_.admissions, admit.member, &Admission::member) != pending_.admissions.end())
     return;
-  pending_.admissions.push_back({admit.member, timers_.now()});
+  pending_.admissions.push_back({admit.member, admit.logs, timers_.now()});
 }
 
 void PendingChanges::on(const replication::Evict& evict) {
@@ -120,7 +124,7 @@ void PendingChanges::on(const Sender& from, const Quit& quit) {
     return admission.claimed && admission.member.node == quit.entry.id;
   });
   if (claimed) QUORATE_PROBE("quit_during_admission");
-  if (!claimed && !record->find(quit.entry.id)) outbox_.reply(from, Released{quit.nonce, *record});
+  if (!claimed && !waits_for(*record, quit.entry.id)) outbox_.reply(from, Released{quit.nonce, *record});
 }
 
 void PendingChanges::on(const Sender& from, const StandBy& stand_by) {
@@ -152,7 +156,7 @@ void PendingChanges::end_if_claim_may_be_forgotten(const Record& record) {
     return claimed < cold_from || claimed + kLeastColdStep <= ballot_number_of(record.epoch);
   };
   const bool in_doubt = std::ranges::any_of(pending_.admissions, [&](const Admission& admission) {
-    return admission.claimed && !record.find(admission.member.copy) &&
+    return admission.claimed && !waits_for(record, admission.member.copy) &&
            before_cold_renewal(ballot_number_of(admission.claimed));
   });
   if (in_doubt && !std::exchange(pending_.ending, true))
@@ -204,14 +208,15 @@ void PendingChanges::on(const Sender& from, const DropSaved& saved) {
   if (saved.move == pending_.saved_drop) pending_.savers.insert(from.node);
 }
 
-std::optional<Member> PendingChanges::admissible(const replication::Member& member) const {
+std::optional<Member> PendingChanges::admissible(const Admission& admission) const {
+  const replication::Member& member = admission.member;
   const NodeEntry* entry = map_.node(member.node);
   const bool evicted = std::ranges::any_of(
       pending_.evictions, [&](const Eviction& eviction) { return eviction.wish.copy == member.copy; });
-  if (!entry || evicted || entry->copy != member.copy || !entry->staying() || entry->disk_failing ||
-      entry->shard != map_.home)
+  if (!entry || evicted || !entry->staying() || entry->disk_failing || entry->shard != map_.home)
     return std::nullopt;
-  return entry->member();
+  const bool holds_it = admission.logs ? entry->logs_as(member.copy) : entry->copy == member.copy;
+  return holds_it ? std::optional(Member{entry->id, member.copy, entry->version}) : std::nullopt;
 }
 
 WantedChanges PendingChanges::wanted_changes() const {
@@ -222,7 +227,9 @@ WantedChanges PendingChanges::wanted_changes() const {
                                .may_stage = assignment_.status()->on_disk};
   for (const Eviction& eviction : pending_.evictions) wanted_changes.evict.push_back(eviction.wish);
   for (const Admission& admission : pending_.admissions) {
-    if (const auto member = admissible(admission.member)) wanted_changes.admit.push_back(*member);
+    const std::optional<Member> member = admissible(admission);
+    if (member && admission.logs) wanted_changes.logger = member;
+    if (member && !admission.logs) wanted_changes.admit.push_back(*member);
   }
   // The range is stopped meanwhile. So a slow copy goes, if it can be spared, and a joiner comes afterwards.
   const std::vector<NodeId> awaited = awaited_savers();
@@ -246,7 +253,7 @@ WantedChanges PendingChanges::wanted_changes() const {
 
 void PendingChanges::claimed(const Record& record) {
   for (Admission& admission : pending_.admissions) {
-    if (!admission.claimed && record.find(admission.member.copy)) admission.claimed = proposer_.epoch();
+    if (!admission.claimed && waits_for(record, admission.member.copy)) admission.claimed = proposer_.epoch();
   }
   if (record.outgoing && record.outgoing->dropped && !QUORATE_BROKEN("S15_claimed"))
     pending_.drop_until = kNever;
@@ -280,12 +287,11 @@ void PendingChanges::review(bool unsettled) {
   end_if_claim_may_be_forgotten(*record);
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
     // Replies wait for the joiner meanwhile, and with no votes nothing could declare it FAIL.
-    const Instant until =
-        admission.since +
-        (admissible(admission.member) ? timing_.claim_patience + slowness() : timing_.admit_patience);
+    const Instant until = admission.since + (admissible(admission) ? timing_.claim_patience + slowness()
+                                                                   : timing_.admit_patience);
     const bool open = admission.claimed
                           ? unsettled && !QUORATE_BROKEN("S2_settled")
-                          : !record->find(admission.member.copy) && !timers_.reached_or_wake(until);
+                          : !waits_for(*record, admission.member.copy) && !timers_.reached_or_wake(until);
     if (!open) orders_.add(replication::Settled{admission.member.copy, record->epoch});
     return !open;
   });

@@ -53,6 +53,7 @@ class PendingChanges {
  private:
   struct Admission {
     replication::Member member;
+    bool logs = false;
     Instant since;
     Epoch claimed;  // When it first was.
   };
@@ -84,7 +85,7 @@ class PendingChanges {
 
   void follow_tenure();  // Drops what was asked in another.
   bool leads(Tenure tenure) const { return tenure && tenure == pending_.tenure; }
-  std::optional<Member> admissible(const replication::Member& member) const;
+  std::optional<Member> admissible(const Admission& admission) const;
   void go_round_target(const replication::TransferEnded& ended);
   void review_move(const Record& record);
   Duration slowness() const;

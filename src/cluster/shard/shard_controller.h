@@ -108,6 +108,7 @@ class ShardController {
   void decide();
   bool prepare_claim(Change& change, const Record* base);
   void tell_shard_peers();
+  void tell_joiners();
   void ask_for_logs();
   void wake_for_deadlines();
 
@@ -146,6 +147,8 @@ class ShardController {
   Epoch yield_asked_;  // By the ballot of this epoch.
   Backoff yield_requests_;
   Instant next_offer_{};
+  Instant next_call_for_logger_{};
+  Epoch called_for_logger_;
 };
 
 }  // namespace quorate::cluster

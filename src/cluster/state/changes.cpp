@@ -7,6 +7,7 @@
 #include "cluster/state/doubt.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
+#include "cluster/state/tails.h"
 
 namespace quorate::cluster {
 namespace {
@@ -79,6 +80,37 @@ void follow_ack_after(const Map& map, Change& change) {
   note(change, EventKind::kDisk, record.primary().node,
        memory ? "ack-after is now memory, as all its nodes ask"
               : "ack-after is changing to disk, as one of its nodes asks");
+}
+
+// Empty if it stays. One that is being drained does, until a full copy has taken its place.
+std::string why_logger_goes(const Map& map, const Record& record, const WantedChanges& wanted_changes) {
+  if (record.in_sync.size() >= map.min_copies()) return "the shard has enough full copies again";
+  if (!has_live_logger(map, record)) return "it has failed, restarted or lost its link";
+  const NodeEntry* entry = map.node(record.logger->node);
+  if (entry && entry->shard != record.shard()) return "it is wanted elsewhere";
+  const auto eviction =
+      std::ranges::find(wanted_changes.evict, record.logger->copy, &WantedChanges::Eviction::copy);
+  return eviction == wanted_changes.evict.end() ? "" : eviction->reason;
+}
+
+// L1, L3. Eligible copies and the primary's mark both rest on writes being refused.
+void review_logger(const Map& map, Change& change, const WantedChanges& wanted_changes) {
+  Record& record = change.record;
+  if (record.in_sync.size() >= map.min_copies()) record.anchor.reset();
+  if (record.logger) {
+    const std::string reason = why_logger_goes(map, record, wanted_changes);
+    if (reason.empty()) return;
+    const NodeId node = std::exchange(record.logger, std::nullopt)->node;
+    note(change, record.anchor ? EventKind::kEvict : EventKind::kHeal, node,
+         fmt::format("{} no longer logs its writes: {}", map.name(node), reason));
+  } else if (wanted_changes.logger && record.anchor) {
+    QUORATE_PROBE("logger_named");
+    record.logger = wanted_changes.logger;
+    if (!QUORATE_BROKEN("L3_eligible")) record.eligible.clear();
+    if (!QUORATE_BROKEN("L3_mark")) record.alone = {};
+    note(change, EventKind::kHeal, record.logger->node,
+         fmt::format("{} logs its writes until it has a second full copy", map.name(record.logger->node)));
+  }
 }
 
 // No write is acknowledged below min-copies, so the copies that are dropped on the way there miss none.
@@ -181,6 +213,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   record.alone = {};
   record.eligible.clear();
   record.shown.reset();
+  record.logger.reset();
   record.in_sync.erase(record.in_sync.begin());
   std::erase_if(record.in_sync, [&](const Member& member) { return member.node == self.id; });
   record.in_sync.insert(record.in_sync.begin(), self.member());
@@ -213,6 +246,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
          "it has no slots left, and retires; its nodes become spares");
     change.record.in_sync.clear();
     change.record.eligible.clear();
+    change.record.logger.reset();
     return change;
   }
   drop_gone_replicas(map, change);
@@ -233,6 +267,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
     if (node && node->alive() && node->shard != base.shard())
       note(change, EventKind::kHeal, slow.node, fmt::format("{}, which was slow, has left", node->name()));
   }
+  review_logger(map, change, wanted_changes);
   list_eligible(map, change, base);
   tidy_sidelined(map, change.record);
   follow_ack_after(map, change);
@@ -258,7 +293,7 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
   const std::string_view proof = proof_of_log(map, base, self);
   if (proof.empty()) return std::nullopt;
   QUORATE_PROBE("take_over_from_disk");
-  const bool live = std::ranges::count(base.eligible, self.copy, &Member::copy) > 0;
+  const bool live = !self.idle_data || self.idle_data->log_proofs.empty();
   return new_tenure(map, base, self, epoch,
                     fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", proof));
 }
@@ -296,6 +331,7 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   if (rival && rival->epoch < base.added) return std::nullopt;  // This map may lack its drop of those slots.
   QUORATE_PROBE("shard_revived");
   Change change = new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
+  change.record.anchor.reset();
   // Slots that another shard has too are given up, so the other copies set all their data aside.
   add_revival(change.record,
               {change.record.tenure, has_data && !rival ? self.idle_data->position : Position(),

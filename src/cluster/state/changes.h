@@ -26,6 +26,7 @@ struct WantedChanges {
     bool with_its_rack = false;                 // Then it does not matter how many hosts are slow elsewhere.
   };
   std::vector<Member> admit;
+  std::optional<Member> logger;
   std::vector<Eviction> evict;
   std::optional<Move> begin_move;
   MoveId drop_move;

@@ -20,6 +20,7 @@ std::vector<NodeId> LocalMap::shard_peers() const {
     for (const Member& member : record->in_sync) {
       if (member.node != id) peers.push_back(member.node);
     }
+    if (record->logger && record->logger->node != id) peers.push_back(record->logger->node);
   }
   return peers;
 }

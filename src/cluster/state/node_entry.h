@@ -35,11 +35,13 @@ struct IdleData {
   Position committed;  // If that is doubted: how far its node's last beat says that the stream had got (F3).
   bool resealing =
       false;  // Its node waits to stand, so that a later run will know this copy from older ones.
+  std::vector<replication::Spliced> spliced;  // The tails of loggers that it has tried to append (L4).
 
-  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only, standing, committed, resealing)
+  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only, standing, committed, resealing, spliced)
   static constexpr std::size_t kFormat1Fields = 3;
   bool valid() const {
-    return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs && standing <= Standing::kTrusted;
+    return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs &&
+           spliced.size() <= replication::kMaxSpliced && standing <= Standing::kTrusted;
   }
   friend bool operator==(const IdleData&, const IdleData&) = default;
 };
@@ -77,11 +79,14 @@ struct NodeEntry {
   Tenure can_succeed;  // As far as it can see itself, its disk proves that it may succeed this tenure (S14).
   AckAfter ack_after = AckAfter::kDisk;  // What it asks its shard's record to say.
   bool unmarked = false;  // After a power cut, its log might prove nothing (N2). Only operators use this.
+  std::optional<replication::TailSummary> tail;  // What it keeps as a logger (L1).
+  Standing tail_standing = Standing::kUnsealed;  // Of the log that holds that.
 
   bool alive() const { return liveness == Liveness::kAlive; }
   bool forgotten() const { return liveness == Liveness::kForgotten; }
   bool left_out() const { return !alive() && !copy; }  // By the recovery of a lost roll.
   bool staying() const { return alive() && !leaving && !draining; }
+  bool logs_as(CopyId logger) const { return tail && tail->id == logger && !tail->end; }
   bool holds_data_of(ShardId of) const {
     return idle_data && idle_data->shard == of && idle_data->position.tenure;
   }
@@ -101,7 +106,8 @@ struct NodeEntry {
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
-                 from_create, burial, highest_level, stalled, can_succeed, ack_after, unmarked)
+                 from_create, burial, highest_level, stalled, can_succeed, ack_after, unmarked, tail,
+                 tail_standing)
   static constexpr std::size_t kFormat1Fields = 17;
   void complete_format_1() {
     first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);
@@ -110,7 +116,8 @@ struct NodeEntry {
   }
   bool valid() const {
     return liveness <= Liveness::kForgotten && activity <= Activity::kRebuilding &&
-           (!shard || shard->value < kMaxShards) && burial < (1ULL << 62) &&
+           tail_standing <= Standing::kTrusted && (!shard || shard->value < kMaxShards) &&
+           burial < (1ULL << 62) &&
            std::max({address.host.size(), address.bus_host.size(), host.size(), rack.size()}) <= kMaxLabel;
   }
   friend bool operator==(const NodeEntry&, const NodeEntry&) = default;

@@ -93,12 +93,20 @@ struct Record {
   std::optional<Position> shown;  // With those: no reply has shown the stream beyond this.
   // From level 3: at least the slots that it had whenever some left. Clients' maps may still give it those.
   SlotSet had;
+  // From level 3, while the primary is the only full copy. The logger syncs its writes, and is named by the
+  // id of its tail (L1). That tail begins at the anchor, up to which two full copies last confirmed (L2).
+  std::optional<Member> logger;
+  std::optional<Offset> anchor;
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
   bool has_no_slots() const { return slots.empty() && !outgoing && !incoming; }
   const Member& primary() const { return in_sync.front(); }
   bool led_by(CopyId copy) const { return !retired() && primary().copy == copy; }
+  bool logged_by(CopyId tail) const { return logger && logger->copy == tail; }
+  bool logged_by(const NodeId& node) const { return logger && logger->node == node; }
+  // A copy that is not in sync may be able to take over (S18, L4).
+  bool open_to_outsiders() const { return !eligible.empty() || logger; }
   const Member* find(CopyId copy) const {
     const auto found = std::ranges::find(in_sync, copy, &Member::copy);
     return found == in_sync.end() ? nullptr : &*found;
@@ -109,7 +117,7 @@ struct Record {
   }
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived, eligible, shown, had)
+                 ack_after, outlived, eligible, shown, had, logger, anchor)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/testing.h"
+#include "cluster/state/tails.h"
 
 namespace quorate::cluster {
 namespace {
 
 using replication::LogProof;
+using replication::TailProof;
 
 enum class Assurance { kNone, kSynced, kComplete, kTrusted };
 
@@ -35,7 +37,7 @@ bool reaches_mark(const Record& record, const LogProof& log_proof) {
 // have been dropped later than anyone saw. One that was drained rejoins when it next starts.
 auto holders(const Map& map, const Record& record) {
   return map.nodes() | std::views::filter([&record](const NodeEntry& entry) {
-           return record.find(entry.id) ||
+           return record.find(entry.id) || record.logged_by(entry.id) ||
                   (entry.shard == record.shard() && (!entry.draining || entry.leaving || !entry.alive()) &&
                    !QUORATE_BROKEN("R3_outsiders"));
          });
@@ -75,6 +77,14 @@ bool has_outlasted_the_dropped(const Map& map, const Record& record) {
          });
 }
 
+// One that is still open may, until it has been sealed.
+bool tail_goes_beyond(const NodeEntry& logger, const Record& record, const IdleData& own) {
+  const replication::TailSummary* tail = tail_of(logger, record);
+  if (!tail) return false;
+  if (!tail->end) return logger.alive() && !splice_of(own, tail->id);
+  return tail->end->tenure == tail->tenure && *tail->end > own.position;
+}
+
 // Any number of folders may be older ones, so only the latest of all is sure to be intact if any is.
 bool is_latest_log(const Map& map, const Record& record, const IdleData& own, Assurance assurance) {
   const auto given_up = [&](const NodeId& id) {
@@ -92,12 +102,13 @@ bool is_latest_log(const Map& map, const Record& record, const IdleData& own, As
       continue;
     if (log->position > own.position || log->known > record.epoch) return false;
   }
-  // Any other node may show that the voters have forgotten a whole tenure.
+  // Any other node may show that the voters have forgotten a whole tenure, or a logger.
   return std::ranges::none_of(map.nodes(), [&](const NodeEntry& other) {
     const IdleData* log = log_of(other, record);
-    return log && log->position.tenure > std::max(record.tenure, own.position.tenure) &&
-           map.has_heard(other) && !other.left_out() && !replaced(map, other) &&
-           !QUORATE_BROKEN("R3_outsiders");
+    const bool later_tenure = log && log->position.tenure > std::max(record.tenure, own.position.tenure) &&
+                              !QUORATE_BROKEN("R3_outsiders");
+    return (later_tenure || (tail_goes_beyond(other, record, own) && !given_up(other.id))) &&
+           map.has_heard(other) && !other.left_out() && !replaced(map, other);
   });
 }
 
@@ -133,9 +144,12 @@ Assurance assurance_of(const Map& map, const Record& record, const IdleData& own
     believed |= (log_proof->synced || log_proof->complete) && !suspect;
   }
   if (suspect_complete && believed) return Assurance::kComplete;
+  synced += believed && !outrun && proof_by_logger(record, own) >= TailProof::kSynced;  // L5
   return synced >= 2 && (believed || !is_suspect(own.standing)) && !unmarked ? Assurance::kSynced
                                                                              : Assurance::kNone;
 }
+
+std::size_t named_logs(const Record& record) { return record.in_sync.size() + (record.logger ? 1 : 0); }
 
 // The record's copies whose folders stand at least so high, and whose logs have all that they acknowledged.
 std::vector<const IdleData*> whole_logs(const Map& map, const Record& record, Standing least) {
@@ -149,7 +163,7 @@ std::vector<const IdleData*> whole_logs(const Map& map, const Record& record, St
       continue;
     // Only another log can show that an unreadable last write was never acknowledged.
     const bool synced = log_proof->synced && marked &&
-                        (!log_proof->frayed || record.in_sync.size() > 1 || QUORATE_BROKEN("F4_frayed"));
+                        (!log_proof->frayed || named_logs(record) > 1 || QUORATE_BROKEN("F4_frayed"));
     if (log_proof->complete || reaches_mark(record, *log_proof) || synced || QUORATE_BROKEN("F4_unsynced"))
       logs.push_back(&*entry->idle_data);
   }
@@ -159,14 +173,22 @@ std::vector<const IdleData*> whole_logs(const Map& map, const Record& record, St
 // One trusted log is a proof. The second is a defence against a disk that was rolled back unseen (F4).
 bool do_without_the_silent(const Map& map, const Record& record, std::size_t logs) {
   return (map.roll().remembers(record) || QUORATE_BROKEN("F4_remembers")) &&
-         logs >= std::min<std::size_t>(record.in_sync.size(), QUORATE_BROKEN("F4_two") ? 1 : 2);
+         logs >= std::min<std::size_t>(named_logs(record), QUORATE_BROKEN("F4_two") ? 1 : 2);
 }
 
-bool trusted_logs_vouch(const Map& map, const Record& record, Position latest) {
+// L5: a logger's tail can be the second log, beside the primary's own.
+bool tail_seconds(const Map& map, const Record& record, const IdleData& own) {
+  const NodeEntry* logger = record.logger ? map.node(record.logger->node) : nullptr;
+  return logger && !is_suspect(logger->tail_standing) && proof_by_logger(record, own) >= TailProof::kSynced;
+}
+
+bool trusted_logs_vouch(const Map& map, const Record& record, const IdleData& own) {
+  const Position latest = own.position;
   const std::vector<const IdleData*> logs = whole_logs(map, record, Standing::kTrusted);
   const auto no_later = [&](const IdleData* log) { return log->position <= latest; };
   return latest.tenure <= record.tenure &&
-         do_without_the_silent(map, record, std::ranges::count_if(logs, no_later));
+         do_without_the_silent(map, record,
+                               std::ranges::count_if(logs, no_later) + tail_seconds(map, record, own));
 }
 
 // A folder that was put back has lost writes that no log at hand has. Such a beat may be of writes that were
@@ -198,6 +220,8 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
   if (!log || log->resealing) return {};
   if (is_eligible(map, record, entry, *log))
     return "its log reaches the last write that the shard has acknowledged";
+  if (proof_by_logger(record, *log) == TailProof::kComplete && map.roll().vouches_for(record))
+    return "it has sealed the shard's logger, and has all of its log";
   // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).
   const LogProof* log_proof = named_proof(entry, record);
   if (log_proof && (map.roll().vouches_for(record) || QUORATE_BROKEN("R3_alone"))) {
@@ -210,7 +234,7 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
   if (assurance != Assurance::kNone && is_latest_log(map, record, *log, assurance) &&
       !falls_short_of_a_beat(map, record, log->position))
     return "its log is the latest of the shard's logs";
-  if (trusted_logs_vouch(map, record, log->position) && is_latest_log(map, record, *log, Assurance::kTrusted))
+  if (trusted_logs_vouch(map, record, *log) && is_latest_log(map, record, *log, Assurance::kTrusted))
     return "trusted folders show that its log lacks nothing";
   return {};
 }
@@ -379,11 +403,23 @@ Condition condition_of(const Map& map, const Record& record) {
     if (live >= map.copies()) return {State::kOk};
     const std::string count = fmt::format("shard {} has {} of {} copies in sync", shard, live, map.copies());
     if (live >= map.min_copies()) return {State::kShort, count};
+    if (has_live_logger(map, record)) {
+      return {State::kShort, fmt::format("{}, and {} logs its writes until it has {}", count,
+                                         map.name(record.logger->node), map.min_copies())};
+    }
     return {State::kReadOnly, fmt::format("{}, and refuses writes until it has {}", count, map.min_copies())};
   }
   if (!live_candidates(map, record).empty() || restarted_node_will_stand(map, record) ||
       (live == 0 && awaits_a_verdict(map, record))) {
     return {State::kElecting, fmt::format("shard {} is electing a new primary", shard)};
+  }
+  for (const NodeEntry& holder : holders(map, record)) {
+    if (const NodeEntry* logger = tail_to_splice(map, record, holder)) {
+      return {State::kElecting,
+              fmt::format("shard {} has lost its primary, and {} is copying the log that {} "
+                          "has kept",
+                          shard, holder.name(), logger->name())};
+    }
   }
   if (live > 0)
     return {State::kDown,
@@ -440,10 +476,17 @@ Condition condition_of(const Map& map, const Record& record) {
     advice = fmt::format("start {}, whose log may be later, {}or ", map.name(awaited.front()),
                          record.find(awaited.front()) ? "or an empty node at its address, "
                                                       : "or forget it if it is gone for good, ");
+  } else if (record.logger) {
+    advice = fmt::format(
+        "it needs its primary's own folder or a copy that was last in sync, beside the log that "
+        "{} has kept; start those, or ",
+        map.name(record.logger->node));
   } else if (record.in_sync.size() == 1) {
     advice = "after a loss of power, a single log looks the same as an older folder; ";
   }
-  if (first && do_without_the_silent(map, record, whole_logs(map, record, Standing::kSound).size()))
+  const std::vector<const IdleData*> sound = whole_logs(map, record, Standing::kSound);
+  if (first && !sound.empty() &&
+      do_without_the_silent(map, record, sound.size() + tail_seconds(map, record, *sound.front())))
     advice = "it goes on by itself once restart-wait has passed; to be quicker, " + advice;
   return {State::kDown,
           fmt::format("shard {} is down: no restarted copy can prove that its disk holds every acknowledged "

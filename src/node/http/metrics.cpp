@@ -130,6 +130,8 @@ void add_copy(Exposition& out, const Figures& node) {
   const Routing& routing = node.router.routing();
   const Routing::Node& self = routing.nodes[routing.self];
   out.add("catching_up", "1 while this node is in a shard but not in sync.", self.shard && !self.in_sync);
+  out.add("logger", "1 while this node syncs its shard's writes in place of a second full copy.",
+          view != nullptr && view->logger && view->logger->node == self.id);
   out.family("shard_in_sync_copies", "In-sync copies of the shard, given by its primary.");
   if (node.leading) out.sample(label("shard", std::to_string(view->shard.value)), view->in_sync.size());
   out.family("slow_copy", "1 for each copy that this primary does without because it is slow.");
@@ -169,7 +171,7 @@ void add_cluster(Exposition& out, const Figures& node) {
   };
   const auto serving_with = [&](std::size_t fewest, std::size_t too_many) {
     return shards([&](const Routing::Shard& shard) {
-      const std::size_t copies = 1 + shard.replicas.size();
+      const std::size_t copies = 1 + shard.replicas.size() + (shard.logged ? 1 : 0);
       return shard.state == Routing::Shard::State::kServing && copies >= fewest && copies < too_many;
     });
   };

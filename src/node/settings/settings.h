@@ -42,6 +42,7 @@ struct Settings {
   std::string never_shed;
   Duration leave_timeout{};
   Duration restart_wait{};
+  bool log_first = true;
   replication::AckAfter ack_after{};
   std::string ring_folder;
   std::uint64_t compact_after = 0;

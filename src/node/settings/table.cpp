@@ -74,6 +74,9 @@ constexpr Setting kSettings[] = {
     {"restart-wait", Time{&S::restart_wait, 0ms}, "20s",
      "After a power cut or a stop, how long nodes whose folders prove themselves wait for silent nodes "
      "before they go on without them."},
+    {"log-first", Switch{&S::log_first}, "yes",
+     "A shard that is down to one full copy takes writes as soon as a second node syncs them. With `no`, it "
+     "refuses them until that node has a full copy. The setting of the last copy's node decides."},
     {"ack-after", Choice::of<&S::ack_after>("disk|memory"), "disk",
      "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
      "outlives "

@@ -42,8 +42,13 @@ Row shard_row(const Json& shard, const Nodes& nodes) {
     if (id != shard.at("primary") && !is("joining", id)) add(nodes.name(id));
   }
   if (rest.empty()) rest = "none";
-  for (const Json& id : shard.at("joining"))
-    add((is("in_sync", id) ? "restarted: " : "catching up: ") + nodes.name(id));
+  for (const Json& id : shard.at("joining")) {
+    const bool logs = id == shard.value("logger", Json());
+    add((is("in_sync", id) ? "restarted: "
+         : logs            ? "logging and catching up: "
+                           : "catching up: ") +
+        nodes.name(id));
+  }
   if (const Json& move = shard.at("move"); !move.is_null()) {
     add(fmt::format("moving {} to shard {}", shown_slots(move.at("slots")), shown(move.at("to"))));
   }

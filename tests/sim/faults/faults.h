@@ -41,6 +41,7 @@ class Faults {
   void stop_all(Task then);
   void restore_any(const std::map<ShardId, cluster::Record>& copied, Duration lasting);
   Nodes choose_older(ShardId shard, const Nodes& stopped);
+  void strike_once_logged(ShardId shard, Instant until, Duration lasting);
   void note(const char* what, const Nodes& victims, Duration lasting);
   void for_processes(const Nodes& victims, const std::function<void(Process&)>& act);
 
@@ -54,6 +55,7 @@ class Faults {
   void restart_all(const Nodes& victims, Duration lasting);
   void roll_back_a_shard(const Nodes& victims, Duration lasting);
   void restore_folders(const Nodes& victims, Duration lasting);
+  void leave_one_copy(const Nodes& victims, Duration lasting);
   void readdress(const Nodes& victims, Duration lasting);
   void pause(const Nodes& victims, Duration lasting);
   void sicken(const Nodes& victims, Duration lasting);

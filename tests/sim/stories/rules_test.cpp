@@ -2,6 +2,7 @@
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
 // with the rule intact.
 #include "sim/hooks.h"
+#include "sim/stories/loggers.h"
 #include "sim/stories/lone_copies.h"
 #include "sim/stories/membership.h"
 #include "sim/stories/moves.h"
@@ -538,6 +539,14 @@ const std::map<std::string, Telling> kStories{
     {"N2_unmarked_peer", {two_folders_come_back_from_before_a_spell_without_syncs, kLostWrite}},
     {"N10_seen", {[] { a_write_is_left_on_one_copy(1); }, "a reply rests on one copy"}},
     {"N10_logged", {[] { a_write_is_left_on_one_copy(2); }, "a reply rests on one copy"}},
+    {"L1_rounds", {a_logger_and_its_primary_part_and_an_old_copy_returns, "a stale read"}},
+    {"L1_synced", {the_disk_of_a_logger_hangs, "a logger lacks an answered command"}},
+    {"L2_anchor", {a_second_logger_outlives_the_first_and_the_primary, "a shard stays down"}},
+    {"L3_eligible", {an_old_copy_returns_to_neither_primary_nor_logger, kLostWrite}},
+    {"L3_mark", {a_logged_primary_comes_back_from_before_its_logger, kLostWrite}},
+    {"L4_gap", {a_copy_that_left_long_ago_meets_a_logger, "a stale read"}},
+    {"L4_seal", {an_old_copy_deposes_a_primary_that_still_reaches_its_logger, kLostWrite}},
+    {"L5_restarted", {a_logger_comes_back_on_an_older_folder, kLostWrite}},
     {"S18_ends", {a_copy_that_was_once_eligible_has_missed_writes, kLostWrite}},
     {"S18_shown", {a_dropped_copy_comes_back_on_an_older_folder, kLostWrite}},
     {"S18_tenure", {a_dropped_copy_never_followed_the_primary_that_dropped_it, kLostWrite}},

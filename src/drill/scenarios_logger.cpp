@@ -1,0 +1,78 @@
+// Third failures, while a shard has one full copy and takes writes through a logger.
+#include "drill/ballast.h"
+#include "drill/scenario.h"
+
+namespace quorate::drill {
+namespace {
+
+// A full copy then takes about a minute.
+constexpr std::size_t kFillerValueBytes = 64 << 10;
+constexpr std::size_t kFillerValues = 1000;
+constexpr std::size_t kCappedBytesPerSecond = 1 << 20;
+
+void fill_shard(Drill& drill, const SlotSet& slots) {
+  std::vector<client::Command> writes;
+  for (unsigned number = 0; writes.size() < kFillerValues; ++number) {
+    const std::string key = fmt::format("filler:{}", number);
+    if (!slots.contains(key_slot(key))) continue;
+    std::string value(kFillerValueBytes, '\0');
+    std::ranges::generate(value, [&] { return static_cast<char>(drill.random()); });
+    writes.push_back({"SET", key, std::move(value)});
+  }
+  pipeline(drill.slot_map(), drill.fleet.access(), writes);
+}
+
+// Returns the logger's node.
+std::size_t await_logger(Drill& drill, const View::Shard& shard) {
+  std::optional<std::size_t> logger;
+  drill.expect("recovery", "a logger", kPromotionLimit, [&]() -> std::optional<std::string> {
+    const View view = drill.inspector.view(shard.primary()).value_or(View());
+    for (const View::Shard& each : view.shards) {
+      if (each.number == shard.number) logger = each.logger;
+    }
+    return logger ? std::nullopt : std::optional<std::string>("the record names none");
+  });
+  drill.expect_writes();
+  drill.hold(1s);
+  return *logger;
+}
+
+void third_failures(Drill& drill) {
+  const View::Shard shard = drill.any_shard();
+  const Nodes primary{shard.primary()};
+  fill_shard(drill, shard.slots);
+  drill.fleet.cut_power(shard.replicas());
+  drill.fleet.damage({.from = shard.members(),
+                      .to = drill.fleet.all() - shard.members(),
+                      .streams_only = true,
+                      .bytes_per_second = kCappedBytesPerSecond},
+                     shard.members());
+  await_logger(drill, shard);
+
+  for (const Nodes& victims : {primary, drill.fleet.awake()}) {
+    drill.fleet.cut_power(victims);
+    drill.fleet.start(victims);
+    drill.expect_writes();
+    await_logger(drill, shard);
+  }
+
+  drill.fleet.cut_power(primary);
+  drill.fleet.start(shard.replicas());
+  drill.expect_writes();
+  drill.fleet.start(primary, Folder::kEmpty);
+  drill.heal();
+}
+
+}  // namespace
+
+Scenarios logger_scenarios() {
+  return {{"logger-power-cuts",
+           "while a shard rests on a logger, cut its primary's power, then everyone's, then lose the primary",
+           third_failures,
+           Scenario::kRoot,
+           5,
+           1,
+           {"restart-wait=1s"}}};
+}
+
+}  // namespace quorate::drill

@@ -1,0 +1,383 @@
+#include "sim/stories/loggers.h"
+
+#include <nlohmann/json.hpp>
+
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// Full copies take a minute, so they end only once a story lets them.
+Plan with_long_copies(Plan plan) {
+  plan.cluster.timing.stalled_after = plan.replication.timing.bulk_patience = 2min;
+  plan.replication.idle_backlog_bytes = 1000;
+  return plan;
+}
+
+// Shard 0 loses two copies in turn, and the third goes on.
+struct Bereft : Story {
+  explicit Bereft(const Plan& wanted = {.shards = 7, .spares = 1}) : Story(with_long_copies(wanted)) {
+    run_until([&] { return process(last)->data().replica().stats().committed.value > 4000; }, 1min);
+    network.copy_time = 1min;
+  }
+
+  void lose_two(Loss loss = Loss::kKill, Duration between = 2s) {
+    kill(first);
+    run_for(between);
+    lose({second}, loss);
+  }
+  void await_logger() {
+    if (!run_until([&] { return record(0).logger && process(logger()) != nullptr; }, 10s))
+      throw Violation{"no logger is named", words(*this, record(0))};
+  }
+  // Returns the logger, once some writes rest on it.
+  NodeNumber log_writes(Loss loss = Loss::kKill) {
+    lose_two(loss);
+    await_logger();
+    run_for(2s);
+    return logger();
+  }
+  NodeNumber logger() const { return number_of(record(0).logger.value().node); }
+  double own_outage() { return outage(record(0).slots); }
+  void demand_writes() {
+    if (own_outage() >= 20) throw Violation{"a shard stays down", words(*this, record(0))};
+  }
+  void destroy(NodeNumber node) {
+    cut_power(node);
+    damage(node, Damage::kEmpty);
+  }
+  nlohmann::json answer(const std::string& verb, const std::string& request = "") {
+    return nlohmann::json::parse(ask(*this, primary(1), verb, request).text);
+  }
+  void finish() {
+    network.copy_time = {};
+    heal();
+    EXPECT_FALSE(record(0).logger || record(0).anchor);
+    const auto keeps_a_tail = [&](NodeNumber node) {
+      return process(node)->data().replica().stats().status.tail.has_value();
+    };
+    EXPECT_TRUE(run_until([&] { return nodes(keeps_a_tail).empty(); }, 5s));
+  }
+
+  NodeNumber last = copies(0)[0];
+  NodeNumber second = copies(0)[1];
+  const NodeNumber first = copies(0)[2];
+};
+
+STORY(Logger, WritesResumeSoonAfterTheSecondDeath) {
+  for (const bool primary_dies : {false, true}) {
+    for (const unsigned spares : {0, 1}) {
+      // At once; before a spare is sent for; while a spare is copying, or long after with none.
+      for (const Duration between : std::array<Duration, 3>{0s, 2s, spares > 0 ? 10s : 11min}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", primary_dies, spares, seconds(between)));
+        Bereft story({.shards = 5, .spares = spares});
+        if (primary_dies) std::swap(story.last, story.second);
+        if (between > 1min) story.clients.stop();
+        story.lose_two(Loss::kKill, between);
+
+        EXPECT_LT(story.own_outage(), 0.6);
+        EXPECT_EQ(story.copies(0), Nodes{story.last});
+        EXPECT_TRUE(story.record(0).logger);
+        story.finish();
+      }
+    }
+  }
+}
+
+STORY(Logger, IsNotInSyncNotReadyAndServesNothing) {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+
+  const nlohmann::json shard = story.answer("STATUS")["shards"][0];
+  EXPECT_EQ(shard["state"], "short");
+  EXPECT_EQ(shard["in_sync"].size(), 1);
+  EXPECT_EQ(shard["logger"], story.machine(logger).folder.id.hex());
+  EXPECT_THAT(ask(story, logger, "NODE", "").text, HasSubstr("not in sync"));
+  EXPECT_EQ(story.read(logger, 0), Outcome::kRefused);
+  story.kill(story.last);
+  story.run_for(5s);
+  EXPECT_EQ(story.copies(0), Nodes{story.last});
+  story.finish();
+}
+
+STORY(Logger, WritesAreRefusedWithTheSettingOffOrBelowTheThirdLevel) {
+  for (const Plan& plan :
+       {Plan{.shards = 5, .spares = 1, .replication = {.log_first = false, .frame_bytes = 2048}},
+        Plan{.shards = 5, .spares = 1, .level = kSecondProtocolLevel}}) {
+    Bereft story(plan);
+    story.lose_two();
+    story.run_for(5s);
+
+    EXPECT_EQ(story.write(story.last, 0), Outcome::kRefused);
+    EXPECT_FALSE(story.record(0).eligible.empty());
+    story.finish();
+  }
+}
+
+STORY(Logger, APrimaryThatRestartsWithItsDiskResumes) {
+  for (const bool memory : {false, true}) {
+    for (const Loss loss : {Loss::kKill, Loss::kPowerCut}) {
+      const Plan plan{.shards = 7, .spares = 1};
+      Bereft story(memory ? with_memory_acks(plan) : plan);
+      story.log_writes();
+      story.lose({story.last}, loss);
+      story.start(story.last);
+
+      EXPECT_LT(story.own_outage(), 3);
+      story.finish();
+    }
+  }
+}
+
+STORY(Logger, APrimaryThatLostPowerWaitsForItsLogger) {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.lose({story.last, logger}, Loss::kPowerCut);
+  story.start(story.last);
+  story.run_for(story.plan.cluster.restart_wait + 5s);
+  EXPECT_EQ(story.read(story.last, 0), Outcome::kRefused);
+
+  story.start(logger);
+  EXPECT_LT(story.own_outage(), 4);
+  story.finish();
+}
+
+STORY(Logger, TheWholeClusterComesBackFromAPowerCut) {
+  for (const unsigned spares : {0, 1}) {
+    for (const bool old_copies_return : {false, true}) {
+      Bereft story({.shards = 7, .spares = spares, .cluster = {.restart_wait = 3s}});
+      story.log_writes();
+      story.lose(story.all(), Loss::kPowerCut);
+      story.regain(old_copies_return ? story.all() : story.all_but({story.first, story.second}),
+                   Loss::kPowerCut);
+
+      EXPECT_LT(story.outage(), 8);
+      story.finish();
+    }
+  }
+}
+
+STORY(Logger, AnOldCopySucceedsAPrimaryThatLostItsDisk) {
+  for (const bool was_primary : {false, true}) {
+    for (const bool logger_restarts : {false, true}) {
+      for (const Loss loss : {Loss::kKill, Loss::kPowerCut, Loss::kPause}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", was_primary, logger_restarts, static_cast<int>(loss)));
+        Bereft story({.shards = 7, .spares = was_primary ? 0U : 1U});
+        if (was_primary) std::swap(story.last, story.second);
+        const NodeNumber logger = story.log_writes(loss);
+        story.destroy(story.last);
+        if (logger_restarts) story.kill(logger);
+        story.start(logger);
+        story.regain({story.second}, loss);
+
+        EXPECT_LT(story.own_outage(), 4);
+        EXPECT_EQ(story.primary(0), story.second);
+        story.finish();
+      }
+    }
+  }
+}
+
+STORY(Logger, ADeposedPrimaryTakesBackItsDroppedWritesAndSplices) {
+  Bereft story;
+  std::swap(story.last, story.second);
+  story.log_writes(Loss::kPartition);
+  const replication::Stats deposed = story.process(story.second)->data().replica().stats();
+  ASSERT_GT(deposed.applied, deposed.committed);
+  story.destroy(story.last);
+  story.regain({story.second}, Loss::kPartition);
+
+  EXPECT_LT(story.own_outage(), 4);
+  story.finish();
+}
+
+STORY(Logger, ARecoveryKeepsTheLogOfALoggerThatLostPower) {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.destroy(story.last);
+  story.cut_power(logger);
+  story.regain({logger, story.second}, Loss::kPowerCut);
+  story.run_for(story.plan.cluster.restart_wait + 5s);
+  EXPECT_EQ(story.read(story.second, 0), Outcome::kRefused);
+
+  EXPECT_THAT(story.answer("RECOVER", "{}")["shards"][0]["risk"].get<std::string>(),
+              HasSubstr("nothing, unless the logger's disk was rolled back"));
+  const std::size_t writes = story.history.length(story.key_of(0));
+  EXPECT_TRUE(recover(story, story.primary(1)));
+  EXPECT_EQ(story.history.length(story.key_of(0)), writes);
+  story.finish();
+}
+
+STORY(Logger, WithBothDisksLostARecoveryLosesOnlyTheWritesSinceTheSecondDeath) {
+  Bereft story;
+  story.lose_two();
+  const std::size_t before = story.history.length(story.key_of(0));
+  story.await_logger();
+  story.run_for(2s);
+  const std::size_t after = story.history.length(story.key_of(0));
+  for (const NodeNumber node : {story.logger(), story.last}) story.destroy(node);
+  story.start(story.second);
+  story.run_for(story.plan.cluster.restart_wait + 5s);
+  EXPECT_EQ(story.read(story.second, 0), Outcome::kRefused);
+
+  EXPECT_THAT(story.answer("RECOVER", "{}")["shards"][0]["risk"].get<std::string>(),
+              HasSubstr("every write since then is lost. Its logger"));
+  EXPECT_TRUE(recover(story, story.primary(1)));
+  const std::size_t kept = story.process(story.second)->data().lists().read(story.key_of(0)).length;
+  EXPECT_LT(kept, after);
+  story.clients.stop();
+  story.run_for(1s);
+  EXPECT_EQ(story.read(story.second, 0), Outcome::kDone);
+  EXPECT_GE(story.history.length(story.key_of(0)), before);
+  story.finish();
+}
+
+STORY(Logger, WithNoFullCopyLeftTheShardStaysDown) {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.kill(story.last);
+  story.run_for(1s);
+  for (const NodeNumber node : {story.last, story.first, story.second}) story.destroy(node);
+  story.regain(story.all(), Loss::kPowerCut);
+  story.run_for(story.plan.cluster.restart_wait + 5s);
+
+  for (const NodeNumber node : {logger, story.last}) EXPECT_EQ(story.read(node, 0), Outcome::kRefused);
+  EXPECT_THAT(story.answer("RECOVER", "{}")["shards"][0]["risk"].get<std::string>(),
+              HasSubstr("its slots come back empty"));
+  EXPECT_TRUE(recover(story, story.primary(1)));
+  story.finish();
+}
+
+STORY(Logger, OneThatIsToldToStopStaysUntilAFullCopyIsInSync) {
+  Bereft story({.shards = 7, .spares = 2});
+  const NodeNumber logger = story.log_writes();
+  story.process(logger)->stop(true);
+  story.run_for(story.plan.cluster.timing.leave_limit + 5s);
+  ASSERT_NE(story.process(logger), nullptr);
+  EXPECT_EQ(story.write(story.last, 0), Outcome::kDone);
+
+  story.network.copy_time = {};
+  EXPECT_TRUE(story.run_until([&] { return story.process(logger) == nullptr; }, 5s));
+  story.finish();
+}
+
+STORY(Logger, OneWhoseLinksAreResetGoesOnWithItsTail) {
+  Bereft story({.shards = 7,
+                .spares = 1,
+                .replication = {.frame_bytes = 256, .backlog_bytes = 4000, .compact_after_bytes = 1000}});
+  const NodeNumber logger = story.log_writes();
+  story.run_for(20s);
+  for (Socket* socket : story.process(logger)->data().sockets()) socket->reset(false);
+
+  EXPECT_LT(story.own_outage(), 0.6);
+  EXPECT_EQ(story.logger(), logger);
+  story.finish();
+}
+
+}  // namespace
+
+void a_logger_and_its_primary_part_and_an_old_copy_returns() {
+  Plan plan{.shards = 7, .spares = 1};
+  plan.replication.timing.link_patience = plan.replication.timing.last_resort = 1min;
+  Bereft story(plan);
+  story.log_writes();
+  story.clients.stop();
+  story.run_for(100ms);
+  story.network.impair({story.last}, story.all(), {});
+  story.start(story.second);
+  story.await("take-over", story.second);
+  story.run_for(1s);
+  story.write(story.second, 0);
+  story.read(story.last, 0);
+  story.finish();
+}
+
+void an_old_copy_deposes_a_primary_that_still_reaches_its_logger() {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.filter = [&](NodeNumber from, NodeNumber to, std::string_view) {
+    return from != story.last && to != story.last;
+  };
+  story.network.impair({story.last}, {story.second}, {});
+  story.set_disk(story.second, DiskTrouble::kNone, 200ms);
+  story.start(story.second);
+  story.await("take-over", story.second);
+  story.set_disk(story.second, DiskTrouble::kNone, story.plan.sync_time);
+  story.demand_writes();
+  EXPECT_EQ(story.logger(), logger);
+  story.finish();
+}
+
+void the_disk_of_a_logger_hangs() {
+  Bereft story(with_memory_acks({.shards = 7, .spares = 1}));
+  const NodeNumber logger = story.log_writes();
+  story.process(logger)->pause(Process::Part::kLog);
+  story.run_for(5s);
+  EXPECT_FALSE(story.record(0).logger);
+  story.process(logger)->resume(Process::Part::kLog);
+  story.demand_writes();
+  story.finish();
+}
+
+void a_second_logger_outlives_the_first_and_the_primary() {
+  Bereft story({.shards = 7, .spares = 2});
+  story.destroy(story.log_writes());
+  story.await_logger();
+  story.run_for(2s);
+  story.destroy(story.last);
+  story.start(story.second);
+  story.demand_writes();
+  story.finish();
+}
+
+void an_old_copy_returns_to_neither_primary_nor_logger() {
+  Bereft story;
+  story.lose({story.log_writes(), story.last}, Loss::kKill);
+  story.start(story.second);
+  story.run_for(5s);
+  story.read(story.second, 0);
+  story.finish();
+}
+
+void a_logged_primary_comes_back_from_before_its_logger() {
+  Bereft story;
+  story.lose_two();
+  story.await_logger();
+  story.back_up(story.last);
+  story.run_for(2s);
+  story.kill(story.logger());
+  story.cut_power(story.last);
+  story.damage(story.last, World::Damage::kOlder);
+  story.start(story.last);
+  story.run_for(story.plan.cluster.restart_wait + 5s);
+  story.read(story.last, 0);
+  story.finish();
+}
+
+void a_copy_that_left_long_ago_meets_a_logger() {
+  Bereft story;
+  story.log_writes();
+  story.kill(story.last);
+  story.start(story.first);
+  story.run_for(5s);
+  story.read(story.first, 0);
+  story.finish();
+}
+
+void a_logger_comes_back_on_an_older_folder() {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.back_up(logger);
+  story.run_for(2s);
+  story.kill(story.last);
+  story.cut_power(logger);
+  story.damage(logger, World::Damage::kOlder);
+  story.regain({logger, story.second}, Loss::kPowerCut);
+  story.run_for(5s);
+  story.read(story.second, 0);
+  story.finish();
+}
+
+}  // namespace quorate::sim
