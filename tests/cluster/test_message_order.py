@@ -1,6 +1,7 @@
 """A publisher's messages keep their order across nodes, and a subscriber who misses one is closed."""
 
 import contextlib
+import json
 import re
 import select
 import subprocess
@@ -65,6 +66,14 @@ def publish_with(client, key, channel, text):
     assert replies[-1][0] == "OK"
 
 
+def publish_in_batch(client, key, channel, text):
+    script = "for _, command in ipairs(cjson.decode(ARGV[1])) do redis.call(unpack(command)) end return 1"
+    assert (
+        client.call("EVAL", script, 1, key, json.dumps([["SET", key, "1"], ["PUBLISH", channel, str(text)]]))
+        == 1
+    )
+
+
 def test_a_stalled_hub_changes_no_publishers_order(make_cluster):
     cluster = make_cluster(replicas=0, node_timeout="60s")
     keys, hub = [cluster.key(1), cluster.key(2)], cluster.primary(0)
@@ -80,14 +89,21 @@ def test_a_stalled_hub_changes_no_publishers_order(make_cluster):
 
 
 @pytest.mark.parametrize("path", ["heals", "stays cut"])
-def test_a_message_does_not_pass_its_publishers_last_from_another_shard(network, make_cluster, path):
+@pytest.mark.parametrize("publish_with", [publish_with, publish_in_batch])
+def test_a_message_does_not_pass_its_publishers_last_from_another_shard(
+    network, make_cluster, path, publish_with
+):
     cluster = make_cluster(replicas=0, node_timeout="60s")
     keys, hub, first = [cluster.key(1), cluster.key(2)], cluster.primary(0), cluster.primary(1)
     with cluster.add_gateway().connect() as client, hub.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", CHANNEL) and client.call("MGET", *keys) == [None, None]
-        publish_with(client, keys[0], CHANNEL, 0)
-        assert texts(subscriber, 1) == ["0"]
-        drop_packets(*(f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(first)))
+        for key in keys:
+            publish_with(client, key, CHANNEL, 0)
+        assert texts(subscriber, 2) == ["0", "0"]
+        to_hub = f"tcp dport {hub.port + 10000}"
+        drop_packets(
+            f"{to_hub} tcp flags syn", *(f"tcp sport {port} {to_hub}" for port in dialled_ports(first))
+        )
         publish_with(client, keys[0], CHANNEL, 1)
         publish_with(client, keys[1], CHANNEL, 2)
         if path == "heals":

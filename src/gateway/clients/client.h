@@ -11,6 +11,7 @@
 
 #include "base/prefetch.h"
 #include "gateway/clients/reply_queue.h"
+#include "gateway/clients/script_text.h"
 #include "gateway/clients/subscriber.h"
 #include "gateway/forwarding/origin.h"
 #include "resp/request_parser.h"
@@ -21,12 +22,6 @@ class Clients;
 
 // Writes one reply from those to a command's parts, which are in the order of the parts.
 using Combine = std::function<void(std::span<const std::string> parts, resp::Writer& reply)>;
-
-enum class Publishes : std::uint8_t {
-  kNo,
-  kPerhaps,  // It runs a script or function whose text the gateway does not have.
-  kYes,
-};
 
 // Where a client connected from, and the address at which it knows the gateway.
 struct Endpoints {

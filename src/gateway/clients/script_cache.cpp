@@ -28,7 +28,7 @@ ScriptCache::Use* ScriptCache::add(std::string_view user, std::string_view body)
       found->second.by_user.try_emplace(key_of(user), Use{found->second.body, found->second.sha});
   if (fresh) {
     bytes_ += user.size() + kOverhead;
-    use->second.publishes = commands::lower(body).find("publish") != std::string::npos;
+    use->second.publishes = may_publish(body);
   }
   return &use->second;
 }

@@ -12,6 +12,7 @@
 #include <string>
 #include <utility>
 
+#include "gateway/clients/script_text.h"
 #include "gateway/core/shard_map.h"
 
 namespace quorate::gateway {
@@ -28,7 +29,7 @@ class ScriptCache {
 
     std::shared_ptr<const std::string> body;  // Requests under way share it.
     std::string_view sha;
-    bool publishes = false;                  // Its text has that word.
+    Publishes publishes = Publishes::kNo;
     bool evaluated = false;                  // It has sent the body with EVAL.
     absl::flat_hash_set<ShardIndex> ran_on;  // As their last replies say.
     absl::flat_hash_set<ShardIndex> missed;  // They were down when it sent SCRIPT LOAD.

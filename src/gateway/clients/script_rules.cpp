@@ -46,14 +46,13 @@ ScriptCall find_script(Call& call) {
   return script;
 }
 
-// A script could spell the command's name in other ways, but none has a reason to.
 Publishes publishes(const Call& call, const ScriptCall& script) {
   const auto names_it = [](std::string_view word) {
     return commands::is_word(word, "publish") || commands::is_word(word, "spublish");
   };
   if (!call.command.has(commands::kRunsOthers)) return Publishes::kNo;
   if (std::ranges::any_of(call.args, names_it)) return Publishes::kYes;
-  if (script.use != nullptr) return script.use->publishes ? Publishes::kYes : Publishes::kNo;
+  if (script.use != nullptr) return script.use->publishes;
   const commands::Command* const command =
       call.parts.table.find(call.args.subspan(call.command.keys.inner_at));
   return command != nullptr && command->has(commands::kRunsOthers) ? Publishes::kPerhaps : Publishes::kNo;
