@@ -144,8 +144,14 @@ void info(Call& call) {
   for (const Command* command : commands) command != nullptr ? write_info(call, *command) : call.reply.null();
 }
 
+// Many clients ask for it on every new connection.
 void whole_table(Call& call) {
-  call.size() == 1 ? info(call) : call.fail(unknown_subcommand_error(call.args));
+  if (call.size() > 1) return call.fail(unknown_subcommand_error(call.args));
+  std::string& kept = call.executor.parts().described_table[call.reply.resp3() ? 1 : 0];
+  if (!kept.empty()) return call.reply.raw(kept);
+  const std::size_t mark = call.reply.mark();
+  info(call);
+  kept = call.reply.since(mark);
 }
 
 void docs(Call& call) {

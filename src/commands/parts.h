@@ -128,6 +128,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   keyspace::Prefetcher prefetcher{db.store()};
 
   Table table;
+  std::array<std::string, 2> described_table;  // The reply to COMMAND in RESP2 and RESP3, once it was given.
   std::vector<CommandStats> stats;
   std::map<std::string, std::uint64_t> errors;
   Users users;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "net/handshakes.h"
 #include "net/io_threads.h"
 #include "net/stream.h"
 #include "net/uring.h"
@@ -43,6 +44,10 @@ Loop::Loop(Timer timer)
 
 Loop::~Loop() = default;
 
+void Loop::start_handshake_threads() { handshakes_ = std::make_unique<Handshakes>(*this); }
+
+bool Loop::can_shake_hands() const { return !handshakes_ || handshakes_->has_room(); }
+
 void Loop::choose_io(Io io) {
   try {
     if (io != Io::kEpoll) uring_ = std::make_unique<Uring>(epoll_.get());
@@ -73,6 +78,7 @@ void Loop::turn(Instant deadline, Rest rest) {
     dispatch(sleep);
   }
   threads_->deliver_reports();
+  if (handshakes_) handshakes_->turn();
 }
 
 bool Loop::reads_with_uring() const { return uring_ && uring_->reads(); }

@@ -16,6 +16,7 @@
 
 namespace quorate::net {
 
+class Handshakes;
 class IoThreads;
 class Stream;
 class Uring;
@@ -42,6 +43,9 @@ class Loop final : public os::AsyncWriter {
   // Call it on the loop's thread before any stream opens. For Io::kUring, it throws std::system_error if the
   // system does not allow that.
   void choose_io(Io io);
+  // From now on, other threads compute clients' TLS handshakes. Throws std::system_error if none can start.
+  void start_handshake_threads();
+  bool can_shake_hands() const;  // No handshake waits for those threads.
   // Memory whose mapping keeps the streams' sockets open, even after their descriptors have closed.
   std::array<std::span<std::byte>, 2> socket_holders() const;
   // It turns to epoll for its reads, for good, before its streams are too many for io_uring.
@@ -101,6 +105,7 @@ class Loop final : public os::AsyncWriter {
   bool turn_again_ = false;  // A stream's owner may have been waiting for output that has now gone.
   std::uint64_t turns_ = 0;
   const std::unique_ptr<IoThreads> threads_;
+  std::unique_ptr<Handshakes> handshakes_;
 };
 
 // Calls a function whenever a descriptor, which it owns, is readable.

@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "net/handshakes.h"
 #include "net/io_threads.h"
 #include "net/tls.h"
 #include "net/uring.h"
@@ -45,6 +46,7 @@ void Stream::close() {
   socket_ = {};
   writing_ = false;
   tls_.reset();
+  if (step_) std::exchange(step_, nullptr)->stream = nullptr;
   out_.release();
   if (!offering_) in_.release();
   consumed_ = sent_ = released_ = 0;
@@ -73,8 +75,9 @@ void Stream::fail(int error) {
 
 void Stream::update_watch() {
   if (!socket_) return;
-  if (loan_ != nullptr && (paused_ || input_ended_ || congested_)) loop_.threads_->recall(*this);
-  const bool reading = !paused_ && !input_ended_ && loan_ == nullptr;
+  const bool stopped = paused_ || input_ended_ || (step_ && (step_->input_ended || !step_->later.empty()));
+  if (loan_ != nullptr && (stopped || congested_)) loop_.threads_->recall(*this);
+  const bool reading = !stopped && loan_ == nullptr;
   if (!loop_.reads_with_uring() && loan_ == nullptr)
     return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
   if (loop_.reads_with_uring()) loop_.uring_->set_reading(*this, reading);
@@ -124,26 +127,57 @@ void Stream::read_now() {
 
 void Stream::received(std::string_view bytes) {
   if (input_ended_) return;
+  all_received_ += bytes.size();
+  if (step_) [[unlikely]] {
+    if (bytes.empty() && step_->first) return fail();
+    step_->input_ended |= bytes.empty();
+    step_->later += bytes;
+    return update_watch();
+  }
   if (bytes.empty()) {
     input_ended_ = true;
     update_watch();
     return on_end_of_input();
   }
-  all_received_ += bytes.size();
   if (loop_.threads_->count() > 0 && loan_ == nullptr && !bulk_ && !paused_ && !congested_) {
     loop_.threads_->lend(*this);
     update_watch();
   }
-  if (!tls_) return deliver(bytes);
+  tls_ ? decrypt(bytes) : deliver(bytes);
+}
+
+void Stream::decrypt(std::string_view bytes) {
   const bool shaking_hands = !tls_->established();
-  if (!tls_->decrypt(bytes, in_)) {
+  if (!shaking_hands || !loop_.handshakes_ || bulk_ || !tls_->accepts() || !tls_->output().empty())
+    return take_decrypted(tls_->decrypt(bytes, in_), shaking_hands);
+  const bool first = !tls_->has_spoken();
+  step_ = std::make_shared<HandshakeStep>(
+      HandshakeStep{.stream = this,
+                    .first = first,
+                    .session = std::exchange(tls_, std::make_unique<TlsSession>()),
+                    .input = std::string(bytes)});
+  loop_.handshakes_->add(step_);
+}
+
+void Stream::end_handshake_step() {
+  const std::shared_ptr<HandshakeStep> step = std::move(step_);
+  tls_ = std::move(step->session);
+  if (!step->plain.empty()) in_.append(step->plain.view());
+  take_decrypted(step->succeeded, true);
+  if (socket_ && !input_ended_ && !step->later.empty()) decrypt(step->later);
+  if (socket_ && step->input_ended) received({});
+  if (step->input_ended || !step->later.empty()) update_watch();
+}
+
+void Stream::take_decrypted(bool succeeded, bool shook_hands) {
+  if (!succeeded) {
     on_tls_failure(tls_->failure());
     if (socket_) end_output();  // Sends the alert that says why.
     return fail();
   }
   // Nothing answers the handshake's last message, and a client without TCP_NODELAY would hold its first
   // request until the delayed acknowledgement, 40 ms later.
-  if (shaking_hands && tls_->established() && in_.empty()) os::set_option(fd(), IPPROTO_TCP, TCP_QUICKACK, 1);
+  if (shook_hands && tls_->established() && in_.empty()) os::set_option(fd(), IPPROTO_TCP, TCP_QUICKACK, 1);
   queue_output();
   offer_backlog();
   if (tls_ && tls_->input_ended()) received({});

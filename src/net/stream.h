@@ -9,6 +9,7 @@
 namespace quorate::net {
 
 class TlsSession;
+struct HandshakeStep;
 struct Loan;
 
 // Output is appended to out() and stays there until it is released. A stream must not be destroyed from
@@ -84,6 +85,7 @@ class Stream : Watcher {
   int error() const { return error_; }
 
  private:
+  friend class Handshakes;
   friend class IoThreads;
   friend class Loop;
   friend class Uring;
@@ -95,6 +97,9 @@ class Stream : Watcher {
   }
   void deliver(std::string_view bytes);
   std::size_t offer(std::string_view bytes);
+  void decrypt(std::string_view bytes);
+  void end_handshake_step();
+  void take_decrypted(bool succeeded, bool shook_hands);
   void queue_output();
   void write_now();
   std::string_view begin_write();
@@ -115,6 +120,7 @@ class Stream : Watcher {
   bool turn_after_writes_ = false;
   Loan* loan_ = nullptr;  // While an I/O thread has its socket.
   std::unique_ptr<TlsSession> tls_;
+  std::shared_ptr<HandshakeStep> step_;  // While it has the session, `tls_` is an empty one.
   resp::Buffer in_;
   std::size_t consumed_ = 0;
   std::uint64_t all_received_ = 0;

@@ -146,7 +146,9 @@ std::uint64_t TlsSession::wire_position(std::uint64_t plain) {
   return plain + framing_passed_;
 }
 
-bool TlsSession::established() const { return SSL_is_init_finished(ssl_) != 0; }
+bool TlsSession::established() const { return ssl_ != nullptr && SSL_is_init_finished(ssl_) != 0; }
+
+bool TlsSession::accepts() const { return SSL_is_server(ssl_) != 0; }
 
 std::size_t TlsSession::encrypt(std::string_view plain) {
   std::size_t taken = 0;
@@ -164,6 +166,7 @@ void TlsSession::end_output() {
 }
 
 void TlsSession::discard_output(std::size_t bytes) {
+  has_spoken_ |= bytes > 0;
   output_.erase(0, bytes);
   if (output_.empty()) output_.shrink_to_fit();
 }

@@ -16,6 +16,7 @@ namespace quorate::net {
 
 class TlsSession {
  public:
+  TlsSession() = default;  // It is never established, and must be given no input.
   explicit TlsSession(SSL* ssl);
   TlsSession(const TlsSession&) = delete;
   ~TlsSession();
@@ -27,6 +28,8 @@ class TlsSession {
   // After decrypt has failed: why, in OpenSSL's words. The text is static.
   const char* failure() const { return failure_; }
   bool established() const;
+  bool accepts() const;  // It is the server's end.
+  bool has_spoken() const { return has_spoken_; }
   // Returns how much of `plain` it took: nothing until the handshake is over.
   std::size_t encrypt(std::string_view plain);
   // The peer has said that it will send no more, though its socket may stay open. Do not decrypt after that.
@@ -46,7 +49,8 @@ class TlsSession {
 
   static const BIO_METHOD* wire_method();
 
-  SSL* ssl_;
+  SSL* ssl_ = nullptr;
+  bool has_spoken_ = false;
   std::string_view input_;  // Only during decrypt.
   Place taken_;
   std::deque<Place> record_ends_;  // Those that wire_position() has yet to pass.

@@ -61,7 +61,9 @@ void Doors::open(std::vector<os::Fd> inherited, const Accept& on_client, const A
   }
   if (!settings_.unix_socket.empty() && !unix_) unix_ = os::listen_unix(settings_.unix_socket);
   for (const os::Fd* const socket : {&tcp_, &unix_}) {
-    if (*socket) listeners_.emplace_back(loop_, duplicate(*socket), on_client);
+    if (*socket)
+      listeners_.emplace_back(loop_, duplicate(*socket), on_client,
+                              socket == &tcp_ && settings_.tls_for_clients);
   }
   if (!meeting_place_) meeting_place_ = os::listen_abstract(meeting_name());
   if (!meeting_place_)
@@ -81,6 +83,7 @@ std::vector<os::Fd> Doors::copies() const {
 
 void Doors::close(bool for_good) {
   if (unix_ && for_good) ::unlink(settings_.unix_socket.c_str());
+  for (net::Listener& listener : listeners_) listener.admit_all();
   listeners_.clear();
   for (os::Fd* const socket : {&meeting_place_, &tcp_, &unix_}) *socket = {};
 }

@@ -52,6 +52,7 @@ class Server {
     // that has gone would then stay blocked, and take an element.
     const bool local = settings_.io == net::Io::kAuto && !settings_.unix_socket.empty();
     loop_.choose_io(local ? net::Io::kEpoll : settings_.io);
+    if (settings_.tls_for_clients) loop_.start_handshake_threads();
     loop_.threads().set_count(settings_.io_threads.value_or(0));
   }
 
