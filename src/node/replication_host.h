@@ -6,6 +6,7 @@
 #include "node/links/links.h"
 #include "node/overruled.h"
 #include "os/tcp_info.h"
+#include "os/wait_meter.h"
 
 namespace quorate::node {
 
@@ -24,12 +25,14 @@ class ReplicationHost final : public replication::Host, public LinkUser {
   explicit ReplicationHost(Parts parts) : parts_(parts) {}
 
  private:
+  const os::WaitMeter waits_;
   LinkId connect(const Address& node) override { return parts_.links.connect(node, Purpose::kReplication); }
   void send(LinkId link, std::string_view head, std::string_view body) override {
     parts_.links.send(link, head, body);
   }
   std::size_t unsent(LinkId link) const override { return parts_.links.unsent(link); }
   replication::Delivery delivery(LinkId link) const override { return parts_.links.delivery(link); }
+  ProcessorWaits processor_waits() const override { return waits_.read(); }
   replication::PacketCounts packets(LinkId link) const override {
     const os::SegmentCounts counts = os::segment_counts(parts_.links.fd(link));
     return {counts.sent, counts.lost};

@@ -85,6 +85,7 @@ bool BulkPace::note_delivered(const Delivery& delivery) {
         (calm_delay_ + kBulkStepEvery) *
         std::min(Micros(delivery.at - *last) / (kGrowthsToLearnDelay * (kGrowEvery + calm_delay_)), 0.1);
     calm_delay_ = std::clamp(delay, calm_delay_ - 3 * move, calm_delay_ + move);
+    calm_delay_ = std::min<Micros>(calm_delay_, 4 * delay + kLongestBurst);  // The path has been mended.
   } else {
     calm_delay_ = delay;
   }

@@ -229,6 +229,7 @@ struct Evict {
   std::string reason;
   // Set if it is only slower than another copy. It then goes only if the shard can spare it.
   std::optional<Symptom> early;
+  bool if_host_is_slow = false;  // The evidence suffices only if another shard has found its host slow.
 };
 
 // A primary or an in-sync follower has sent nothing on the stream for much longer than it usually takes. This

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/processor_waits.h"
 #include "base/time.h"
 #include "replication/bulk_pace.h"
 #include "replication/control.h"
@@ -48,6 +49,8 @@ class Host {
   virtual PacketCounts packets(LinkId) const { return {}; }
   // Drops the link and whatever is queued on it. No event follows for it.
   virtual void close(LinkId link) = 0;
+
+  virtual ProcessorWaits processor_waits() const { return {}; }  // Of the calling thread.
 
   virtual void report(Report report) = 0;
   // Saves the data for an operator, step by step. It is called each turn until it returns true, and the

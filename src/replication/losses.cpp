@@ -32,14 +32,18 @@ PacketCounts Losses::bad_spell(unsigned lossy_slices) const {
   return {};
 }
 
+// Packets from before the spell would hide a loss that both links have had since.
 bool Losses::far_better_than(PacketCounts spell) const {
-  PacketCounts own;
+  const auto far_better = [&](PacketCounts own) {
+    return kOdds * own.lost * spell.sent <= spell.lost * own.sent;
+  };
+  PacketCounts own, lately;
   for (std::size_t age = 0; age < std::min(count_, kSlices); ++age) {
     own.sent += slice(age).sent;
     own.lost += slice(age).lost;
+    if (lately.sent < spell.sent) lately = own;
   }
-  return spell.lost > 0 && 2 * own.sent >= spell.sent &&
-         kOdds * own.lost * spell.sent <= spell.lost * own.sent;
+  return spell.lost > 0 && 2 * own.sent >= spell.sent && far_better(own) && far_better(lately);
 }
 
 }  // namespace quorate::replication

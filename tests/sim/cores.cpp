@@ -9,7 +9,9 @@ constexpr std::ptrdiff_t kFavour = 9;
 }  // namespace
 
 void Cores::ask(Work work, bool favoured) {
-  const std::ptrdiff_t ahead = favoured ? (std::ssize(queue_) + kFavour - 1) / kFavour : std::ssize(queue_);
+  const auto place = static_cast<std::ptrdiff_t>(stage_.random.below(2 * queue_.size() + 1));
+  const std::ptrdiff_t ahead =
+      std::min(favoured ? (place + kFavour - 1) / kFavour : place, std::ssize(queue_));
   queue_.insert(queue_.begin() + ahead, std::move(work));
   hand_out();
 }

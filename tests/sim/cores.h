@@ -20,7 +20,8 @@ class Cores {
 
   Cores(Stage& stage, unsigned count) : stage_(stage), idle_(count) {}
 
-  // Work waits its turn. Favoured work waits for a ninth of the queue, as a niceness of -10 makes it.
+  // Half of all work joins the end of the queue, and the rest any place, since Linux serves threads unevenly.
+  // Favoured work waits for about a ninth of the queue, as a niceness of -10 makes it.
   void ask(Work work, bool favoured);
   // Starts busy loops, and returns what ends them.
   Task add_busy_loops(unsigned count);

@@ -154,6 +154,8 @@ replication::Delivery DataSide::delivery(LinkId link) const {
 
 replication::PacketCounts DataSide::packets(LinkId link) const { return links_.at(link).socket->packets(); }
 
+ProcessorWaits DataSide::processor_waits() const { return process_.data_thread_.waits(); }
+
 void DataSide::close(LinkId link) {
   auto closed = links_.extract(link);
   if (closed.empty()) return;

@@ -197,6 +197,7 @@ void Process::request(std::string verb, std::string json, Answered answered) {
 }
 
 Instant Process::bus_turn() {
+  agent_->set_waits(data_thread_.waits(), bus_thread_.waits(), clock_.now());
   cluster::Output output = agent_->turn(clock_.now());
   bus_thread_.charge(output.datagrams.size() + output.knocks.size());
   for (cluster::Datagram& datagram : output.datagrams) world_.send(*this, std::move(datagram));

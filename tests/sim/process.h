@@ -51,6 +51,7 @@ class DataSide final : private replication::Host {
   std::size_t unsent(replication::LinkId link) const override;
   replication::Delivery delivery(replication::LinkId link) const override;
   replication::PacketCounts packets(replication::LinkId link) const override;
+  ProcessorWaits processor_waits() const override;
   void close(replication::LinkId link) override;
   void report(replication::Report report) override;
   bool set_aside(const replication::Overruled&) override;

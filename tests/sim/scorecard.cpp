@@ -229,11 +229,14 @@ class ScorePrinter {
   }
 
  private:
-  static constexpr std::array<std::pair<const char*, Starvation>, 4> kStarvations{{
+  static constexpr std::array<std::pair<const char*, Starvation>, 7> kStarvations{{
       {"no processor time for 2 s", {.withheld = 2s}},
       {"no processor time for 0.3 s", {.withheld = 300ms}},
       {"20 busy loops a core for 5 s", {.loops_per_core = 20}},
       {"a rack is killed amid those", {.loops_per_core = 20, .kills_a_rack = true}},
+      {"2 busy loops a core for 5 s", {.loops_per_core = 2}},
+      {"100 busy loops a core for 5 s", {.loops_per_core = 100}},
+      {"600 busy loops a core for 5 s", {.loops_per_core = 600}},
   }};
 
   void both_ranks(const Background& ward, const Ailment& sickness,

@@ -42,7 +42,7 @@ void Thread::queue_for_a_core() {
   if (stage_.now() < busy_until_)
     return stage_.after(busy_until_ - stage_.now(), [this] { queue_for_a_core(); });
   const auto work = [this, since = stage_.now()] {
-    waited_ += stage_.now() - since;
+    waits_ = {waits_.total + (stage_.now() - since), waits_.count + 1};
     messages_ = pauses_ > 0 ? 0 : inbox_.size();
     run();
     busy_until_ = stage_.now() + kCostOfWaking + kCostOfMessage * static_cast<std::int64_t>(messages_);

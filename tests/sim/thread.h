@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/processor_waits.h"
 #include "sim/cores.h"
 #include "sim/stage.h"
 
@@ -41,7 +42,7 @@ class Thread {
   // From now on each wake-up waits for one of these, and costs time there.
   void run_on(Cores& cores, bool favoured);
   void charge(std::size_t messages) { messages_ += messages; }  // For those that the present turn sends.
-  Duration waited() const { return waited_; }                   // For a core, in all.
+  ProcessorWaits waits() const { return waits_; }
   // Pauses nest.
   void pause() { ++pauses_; }
   void resume();
@@ -64,7 +65,7 @@ class Thread {
   bool favoured_ = false;
   std::size_t messages_ = 0;
   Instant busy_until_{};
-  Duration waited_{};
+  ProcessorWaits waits_;
   Instant wanted_ = kNever;  // By `clock_`.
   Instant armed_ = kNever;   // By the stage's time.
   Instant counting_since_;

@@ -34,7 +34,9 @@ unsigned Lag::stretch() {
     second = std::max(second, std::min(slowest, answer.took));
     slowest = std::max(slowest, answer.took);
   }
-  return std::min<std::int64_t>(1 + second / usual_.late_answer, Timing::kLongestStretch);
+  // A probe and its answer each wait for a bus thread, and a node knows its own waits before any answer.
+  const Duration round_trip = std::max(second, 2 * truce_.bus_wait());
+  return std::min<std::int64_t>(1 + round_trip / usual_.late_answer, Timing::kLongestStretch);
 }
 
 }  // namespace quorate::cluster

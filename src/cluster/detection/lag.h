@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 
+#include "cluster/detection/truce.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
 #include "cluster/timing.h"
@@ -14,7 +15,8 @@ namespace quorate::cluster {
 
 class Lag {
  public:
-  Lag(const Timing& usual, const Timers& timers) : usual_(usual), timers_(timers) {}
+  Lag(const Timing& usual, const Timers& timers, const Truce& truce)
+      : usual_(usual), timers_(timers), truce_(truce) {}
 
   // To a probe that bore this stamp.
   void answered(const NodeId& node, std::uint32_t stamp);
@@ -28,6 +30,7 @@ class Lag {
 
   const Timing& usual_;
   const Timers& timers_;
+  const Truce& truce_;
   std::map<NodeId, Answer> late_;  // Each node's last, if that was late.
 };
 

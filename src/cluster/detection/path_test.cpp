@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "replication/slow_bar.h"
+#include "replication/health/slow_bar.h"
 
 namespace quorate::cluster {
 namespace {
@@ -16,6 +17,11 @@ constexpr std::size_t kGroupsToAcquit = 8;
 constexpr std::size_t kOdds = 8;
 constexpr std::size_t kFewLosses = 3;
 constexpr Duration kOvertakenBy = 50ms;
+// Longer than a slice of the stream, since the noise of both ends adds up, and a hand-over costs more than a
+// drop.
+constexpr Duration kSteadySlice = 38ms;
+constexpr Duration kLately = 400ms;
+constexpr Duration kLongest = 1min;
 
 }  // namespace
 
@@ -77,18 +83,46 @@ Duration PathTest::control_bar(Instant now) const {
   return replication::slow_bar(percentile(kControl, 90, now), margin_);
 }
 
-// The floor comes from the shard's recent delays, so a sickness that has lasted raises it above itself. But a
-// sound machine's queues empty now and then, and over seconds it is never so much slower.
-bool PathTest::steadily_slow(Instant now) const {
-  return echoes_.size() >= kMaxEchoes &&
-         percentile(kSuspect, 40, now) > std::max(control_bar(now), 4 * percentile(kControl, 90, now));
+// A percentile of the longest waits in each group. The suspect's unanswered echoes are left out, as they may
+// be lost.
+Duration PathTest::over_groups(Path path, int percent, Duration span, Instant now) const {
+  std::vector<Duration> waits;
+  std::size_t count = 0;
+  Instant newest{};
+  for (const Echo& echo : echoes_ | std::views::reverse) {
+    if (path == kSuspect && echo.answered[path] == kNever) continue;
+    newest = std::max(newest, echo.sent);
+    if (echo.sent + span < newest) break;
+    if (count++ % kGroup == 0) waits.emplace_back();
+    waits.back() = std::max(waits.back(), echo.wait(path, now));
+  }
+  if (waits.empty()) return {};
+  const auto wanted = waits.begin() + std::ssize(waits) * percent / 100;
+  std::ranges::nth_element(waits, wanted);
+  return *wanted;
 }
 
-Duration PathTest::bar(Instant now) const {
-  return steadily_slow(now) ? control_bar(now) : std::max(control_bar(now), floor_);
+// The floor comes from the shard's recent delays, so noise raises it, and so does a sickness that has lasted.
+// But a sound machine's queues empty now and then.
+std::optional<Duration> PathTest::steadily_slow(Instant now) const {
+  for (const replication::SteadyTest& test : replication::kSteadyTests) {
+    const Duration span = kSteadySlice * static_cast<int>(test.slices);
+    const auto slower = [&](Duration over, int control_percent) {
+      return over_groups(kSuspect, 25, over, now) >
+             test.bar(over_groups(kControl, control_percent, over, now), margin_);
+    };
+    if ((host_is_slow_ || !test.if_host_is_slow) && first_answer_[kSuspect] <= now - span &&
+        slower(span, 50) && slower(span / 4, 25))
+      return span;
+  }
+  return std::nullopt;
 }
+
+Duration PathTest::bar(Instant now) const { return std::max(control_bar(now), floor_); }
 
 bool PathTest::looks_worse(Instant now) const {
+  if (over_groups(kSuspect, 25, kLately, now) > margin_ + over_groups(kControl, 25, kLongest, now) * 3 / 2)
+    return true;
   const Duration limit = control_bar(now);
   const std::size_t suspect = late_groups(kSuspect, limit, {}, now);
   return suspect * 4 * kGroup >= echoes_.size() && suspect >= kOdds * late_groups(kControl, limit, {}, now);
@@ -127,13 +161,18 @@ PathTest::Finding PathTest::judge(Instant now) const {
       std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(kSuspect, now) > limit; });
   const bool plain = 2 * static_cast<std::size_t>(late) > groups * kGroup || skipped().first >= kFewLosses ||
                      echoes_.size() >= kUsualEchoes;
-  if (goes_on && ((plain && (nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now)))
+  if ((goes_on && plain && (nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now))
     return Finding::kWorse;
   const bool acquitted = groups >= kGroupsToAcquit && suspect <= control && !looks_worse(now);
   return acquitted ? Finding::kNoWorse : Finding::kOpen;
 }
 
 std::string PathTest::describe(Instant now) const {
+  if (const std::optional<Duration> span = steadily_slow(now)) {
+    return fmt::format("its answers often took {} ms, where a replica took {} ms",
+                       to_millis(over_groups(kSuspect, 25, *span, now)),
+                       to_millis(over_groups(kControl, 50, *span, now)));
+  }
   const Duration limit = bar(now);
   const auto late = [&](Path path) {
     return std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(path, now) > limit; });

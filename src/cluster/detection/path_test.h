@@ -17,11 +17,12 @@ class PathTest {
   enum Path { kSuspect, kControl };
   enum class Finding { kOpen, kWorse, kNoWorse };
   static constexpr std::size_t kUsualEchoes = 192;
-  static constexpr std::size_t kMaxEchoes = 3 * kUsualEchoes;  // While the suspect looks much the worse.
+  static constexpr std::size_t kMaxEchoes = 7 * kUsualEchoes;  // While the suspect looks much the worse.
 
   // A round trip is late if it stands out from the control's by `margin`, and is over `floor` too.
   PathTest(Duration margin, Duration floor) : margin_(margin), floor_(floor) {}
   void set_floor(Duration floor) { floor_ = floor; }
+  void set_host_is_slow(bool slow) { host_is_slow_ = slow; }  // By what other shards have found.
   Duration floor() const { return floor_; }
 
   // Returns the number of the next echo.
@@ -53,12 +54,14 @@ class PathTest {
   Duration percentile(Path path, std::size_t percent, Instant now) const;
   Duration control_bar(Instant now) const;
   Duration bar(Instant now) const;
-  bool steadily_slow(Instant now) const;
+  Duration over_groups(Path path, int percent, Duration span, Instant now) const;
+  std::optional<Duration> steadily_slow(Instant now) const;  // The span over which it is.
   bool looks_worse(Instant now) const;
   std::size_t late_groups(Path path, Duration bar, Instant since, Instant now) const;
 
   Duration margin_;
   Duration floor_;
+  bool host_is_slow_ = false;
   std::vector<Echo> echoes_;
   std::array<Instant, 2> first_answer_{kNever, kNever};
 };

@@ -7,7 +7,8 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr unsigned kRequestRepeats = 25;  // The path may be down for a while. The first echo ends them.
+constexpr unsigned kRequestRepeats = 25;      // The path may be down for a while. The first echo ends them.
+constexpr std::size_t kEchoesPerSurvey = 16;  // Of all records.
 
 using replication::Symptom;
 
@@ -49,6 +50,8 @@ void Examiner::on(const Sender& from, const Examine& request) {
     return;
   if (request.tenure == last_examined_.tenure && request.serial <= last_examined_.serial) return;
   last_examined_ = request;
+  requested_at_ = timers_.now();
+  if (truce_.holds()) outbox_.reply(from, Echo{.request = request.serial});  // That ends the repeats.
   if (request.symptom == Symptom::kSlowDisk)
     return convict(request.tenure,
                    {from.node, request.symptom,
@@ -63,7 +66,9 @@ void Examiner::on(const Sender& from, const Examine& request) {
 void Examiner::on(const replication::Quiet& quiet) {
   const bool first = quiet_.insert_or_assign(quiet.node, Silence{timers_.now(), quiet.silence}).second;
   const Record* record = map_.home_record();
-  if (!first || !record || record->retired() || record->primary().node != quiet.node || !calm()) return;
+  if (!first || !record || record->retired() || record->primary().node != quiet.node || !calm() ||
+      truce_.holds())
+    return;
   const std::vector<const NodeEntry*> candidates = live_candidates(map_, *record);
   if (!candidates.empty() && candidates.front() == &map_.self() &&
       can_spare(map_, *record, record->primary()))
@@ -115,6 +120,8 @@ bool Examiner::examine(Examination& examination) {
     return false;
   }
 
+  if (truce_.holds()) return put_off(examination);
+
   // Both ends of the stream are running, and datagrams pass, yet the stream does not. No drain could end.
   const bool stuck = symptom == Symptom::kNoAnswers;
   const Duration patience = std::max({timing_.stuck_after, 5 * test.floor(), 3 * test.quickest()});
@@ -123,6 +130,8 @@ bool Examiner::examine(Examination& examination) {
     outbox_.send(ends[PathTest::kSuspect], StepDown{tenure, true});
   }
   if (!symptom && test.spotless(now)) return false;  // The load has merely paused.
+  if (test.sent() % kEchoesPerSurvey == 0)
+    test.set_host_is_slow(host_is_slow(map_, ends[PathTest::kSuspect]));
   const PathTest::Finding finding = test.judge(now);
   if (finding == PathTest::Finding::kWorse) {
     QUORATE_PROBE("primary_found_slow");
@@ -134,11 +143,23 @@ bool Examiner::examine(Examination& examination) {
     return true;
   }
   if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.exhausted(now)) return false;
+  if (!budget_.has_room()) return true;
   outbox_.send(ends, Echo{examinations_, static_cast<std::uint32_t>(test.send(now)), last_examined_.serial});
   // On a congested network every shard's stream stalls, and their echoes together would keep it congested.
   const Duration gap = std::max(timing_.echo_every, test.usual(now) / 2);
   if (gap > timing_.echo_every + timing_.echo_gap_longest) return false;  // The control is no measure.
   timers_.wake_by(next_echo = now + gap);
+  return true;
+}
+
+// A starved node can time no echo. It begins afresh if the truce ends soon, and the primary asks again
+// otherwise.
+bool Examiner::put_off(Examination& examination) {
+  QUORATE_PROBE("truce_stops_an_examination");
+  if (!examination.symptom || truce_.until() > requested_at_ + timing_.examine_after_trouble) return false;
+  examination.test = PathTest(timing_.given.slow_margin, examination.test.floor());
+  ++examinations_;
+  timers_.wake_by(examination.began = examination.next_echo = truce_.until());
   return true;
 }
 

@@ -15,12 +15,15 @@ namespace quorate::cluster {
 
 class Examiner {
  public:
-  Examiner(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, const Learner& learner,
-           PendingChanges& pending, ShardController& controller, FollowerCheck& follower_check)
+  Examiner(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, HostBudget& budget,
+           const Truce& truce, const Learner& learner, PendingChanges& pending, ShardController& controller,
+           FollowerCheck& follower_check)
       : map_(map),
         timing_(timing),
         timers_(timers),
         outbox_(outbox),
+        budget_(budget),
+        truce_(truce),
         learner_(learner),
         pending_(pending),
         controller_(controller),
@@ -56,13 +59,16 @@ class Examiner {
   void begin(const Record& record);
   void convict(Tenure tenure, Sidelined why, Duration patience);
   void press_overdue_relief();
-  // False once it is over.
+  // Each is false once the examination is over.
   bool examine(Examination& examination);
+  bool put_off(Examination& examination);
 
   const LocalMap& map_;
   const Timing& timing_;
   Timers& timers_;
   Outbox& outbox_;
+  HostBudget& budget_;
+  const Truce& truce_;
   const Learner& learner_;
   PendingChanges& pending_;
   ShardController& controller_;
@@ -80,6 +86,7 @@ class Examiner {
   std::optional<Examination> examination_;
   std::uint32_t examinations_ = 0;
   Examine last_examined_;
+  Instant requested_at_{};
   Tenure convicted_;
   Instant convicted_at_{};
   Backoff presses_;

@@ -1,6 +1,7 @@
 #include "cluster/shard/follower_check.h"
 
 #include "base/testing.h"
+#include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
 namespace quorate::cluster {
@@ -9,7 +10,7 @@ using replication::Symptom;
 
 void FollowerCheck::on(const replication::Quiet& quiet) {
   const Record* record = map_.led_record();
-  if (!record || !record->find(quiet.node)) return;
+  if (!record || !record->find(quiet.node) || truce_.holds()) return;
   if (!checks_.contains(quiet.node)) {
     std::vector<const NodeEntry*> controls = live_candidates(map_, *record);
     std::erase(controls, map_.node(quiet.node));
@@ -28,8 +29,10 @@ void FollowerCheck::on(const replication::Heard& heard) {
 
 void FollowerCheck::on(const replication::Evict& evict) {
   const Record* record = map_.led_record();
-  const Member* member = record && evict.early == Symptom::kNoAnswers ? record->find(evict.copy) : nullptr;
-  if (member != nullptr && checks_.contains(member->node)) {
+  const Member* member = record ? record->find(evict.copy) : nullptr;
+  if (evict.early && truce_.holds()) return QUORATE_PROBE("truce_spares_a_follower");
+  if (evict.if_host_is_slow && !(member && host_is_slow(map_, member->node))) return;
+  if (member != nullptr && evict.early == Symptom::kNoAnswers && checks_.contains(member->node)) {
     const Check& check = checks_.at(member->node);
     if (check.answered_at > check.silent_since &&
         timers_.now() - check.silent_since < timing_.lost_packet_wait)
@@ -50,7 +53,7 @@ void FollowerCheck::on(const Sender& from, const Echo& answer) {
 bool FollowerCheck::pursue(Check& check) {
   const Record* record = map_.led_record();
   const Member* member = record ? record->find(check.ends[PathTest::kSuspect]) : nullptr;
-  if (!member) return false;
+  if (!member || truce_.holds()) return false;
   if (!timers_.reached_or_wake(check.next_echo)) return true;
   const Instant now = timers_.now();
   PathTest& test = check.test;
@@ -67,8 +70,13 @@ bool FollowerCheck::pursue(Check& check) {
   const auto control = checks_.find(check.ends[PathTest::kControl]);
   if (control != checks_.end() && control->second.silent_since != kNever) {
     if (!waits) return false;
-  } else if (!test.exhausted(now))
+  } else if (!test.exhausted(now)) {
+    // The first echo of a silence cannot wait, since it may spare the follower.
+    const bool first = check.silent_since != kNever && check.sent_at < check.silent_since;
+    if (!first && !budget_.has_room()) return true;
     outbox_.send(check.ends, Echo{check.number, static_cast<std::uint32_t>(test.send(now))});
+    check.sent_at = now;
+  }
   // On a congested network every shard's followers fall silent, and quick echoes would keep it congested.
   timers_.wake_by(check.next_echo =
                       now + std::max(timing_.echo_every, test.sent() > 0 ? test.usual(now) / 2 : 0us));

@@ -6,15 +6,23 @@
 #include <map>
 
 #include "cluster/detection/path_test.h"
+#include "cluster/detection/truce.h"
 #include "cluster/shard/pending_changes.h"
+#include "cluster/transport/host_budget.h"
 
 namespace quorate::cluster {
 
 class FollowerCheck {
  public:
-  FollowerCheck(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox,
-                PendingChanges& pending)
-      : map_(map), timing_(timing), timers_(timers), outbox_(outbox), pending_(pending) {}
+  FollowerCheck(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, HostBudget& budget,
+                const Truce& truce, PendingChanges& pending)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        budget_(budget),
+        truce_(truce),
+        pending_(pending) {}
 
   void on(const replication::Quiet& quiet);
   void on(const replication::Heard& heard);
@@ -29,6 +37,7 @@ class FollowerCheck {
     PathTest test;
     Instant next_echo{};
     Instant silent_since = kNever;
+    Instant sent_at{};
     Instant answered_at{};
   };
 
@@ -38,6 +47,8 @@ class FollowerCheck {
   const Timing& timing_;
   Timers& timers_;
   Outbox& outbox_;
+  HostBudget& budget_;
+  const Truce& truce_;
   PendingChanges& pending_;
   std::map<NodeId, Check> checks_;
   std::uint32_t number_ = 1U << 31;  // Apart from those of the Examiner.

@@ -6,19 +6,26 @@
 namespace quorate::cluster {
 namespace {
 
+// Those of every shard that are out of sync for being slow.
+std::vector<std::pair<const NodeEntry*, const Sidelined*>> slow_nodes(const Map& map) {
+  std::vector<std::pair<const NodeEntry*, const Sidelined*>> nodes;
+  for (const Record& record : map.active_records()) {
+    for (const Sidelined& each : record.sidelined) {
+      const NodeEntry* node = map.node(each.node);
+      if (node && sidelined(map, *node)) nodes.emplace_back(node, &each);
+    }
+  }
+  return nodes;
+}
+
 // When many machines seem slow, the cause is more likely shared, and dropping copies would only weaken
 // shards. One rack may be slow as a whole, so the node's own is not counted.
 bool too_many_are_slow(const Map& map, const NodeEntry& node) {
   constexpr std::size_t kLeast = 2;
   constexpr std::size_t kOneIn = 10;
   std::set<std::string_view> slow;
-  for (const Record& record : map.active_records()) {
-    for (const Sidelined& each : record.sidelined) {
-      const NodeEntry* other = map.node(each.node);
-      if (other && other->host != node.host && (node.rack.empty() || other->rack != node.rack) &&
-          sidelined(map, *other))
-        slow.insert(other->host);
-    }
+  for (const auto& [other, why] : slow_nodes(map)) {
+    if (other->host != node.host && (node.rack.empty() || other->rack != node.rack)) slow.insert(other->host);
   }
   if (slow.size() < kLeast) return false;
   std::set<std::string_view> hosts;
@@ -50,6 +57,15 @@ bool has_enough_without(const Map& map, const Record& record, const Member& memb
 
 bool can_spare(const Map& map, const Record& record, const Member& member) {
   return has_enough_without(map, record, member) && !too_many_are_slow(map, *map.node(member.node));
+}
+
+// One silence says nothing of a host's pace.
+bool host_is_slow(const Map& map, const NodeId& node) {
+  const NodeEntry* entry = map.node(node);
+  return entry && std::ranges::any_of(slow_nodes(map), [&](const auto& slow) {
+           return slow.first != entry && slow.first->host == entry->host &&
+                  slow.second->symptom != replication::Symptom::kNoAnswers;
+         });
 }
 
 std::vector<const NodeEntry*> returning_nodes(const Map& map, const Record& record) {

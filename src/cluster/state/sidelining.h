@@ -12,6 +12,10 @@ bool has_enough_without(const Map& map, const Record& record, const Member& memb
 // Whether the shard and the cluster can do without a member that is slow, but still makes progress.
 bool can_spare(const Map& map, const Record& record, const Member& member);
 
+// Whether another shard has dropped a node of this one's host for being slow. The records thus pool what all
+// shards have found, so a host's other shards need less evidence of their own.
+bool host_is_slow(const Map& map, const NodeId& node);
+
 // The shard's nodes that have its data and follow it, but are not in sync.
 std::vector<const NodeEntry*> returning_nodes(const Map& map, const Record& record);
 // The primary could be spared once those are back. If it is sick, it may have dropped them by mistake.

@@ -100,5 +100,24 @@ STORY(Sickness, ALossyMachineIsFoundAmidThePeaksNoise) {
   }
 }
 
+STORY(Sickness, AMachineThatStuttersOrHasASlowDiskIsFoundAmidThePeaksNoise) {
+  for (const char* name : {"stutter", "slow-disk"}) {
+    for (const std::size_t rank : {0, 1}) {
+      SCOPED_TRACE(fmt::format("{} at rank {}", name, rank));
+      Ward ward(kPeak);
+      lag_now_and_then(ward);
+      ward.run_for(10s);
+      const NodeNumber sick = ward.copies(0)[rank];
+      const Task cure = ward.inflict(name, {sick});
+      EXPECT_LT(ward.seconds_until_out(sick), 10);
+      EXPECT_FALSE(ward.run_until([&] { return ward.in_sync(sick); }, 5s));
+      EXPECT_THAT(ward.diagnosis(ward.primary(0)),
+                  testing::HasSubstr(fmt::format("host h{},", ward.machine(sick).host)));
+      cure();
+      EXPECT_TRUE(ward.run_until([&] { return ward.in_sync(sick); }, 5s));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace quorate::sim

@@ -1,8 +1,9 @@
-#include "replication/comparison.h"
+#include "replication/eviction_policy.h"
 
 #include <gtest/gtest.h>
 
 #include <array>
+#include <cstdio>
 #include <deque>
 #include <functional>
 
@@ -21,7 +22,8 @@ class ComparisonTest : public testing::Test {
   };
 
   ComparisonTest() {
-    for (const Follower& each : followers) comparison.watch(each.member, true, true, now);
+    policy.view_changed({.in_sync = {sick.member, other.member}, .min_copies = 2}, now);
+    for (const Follower& each : followers) policy.linked(each.member, now);
     run(2s);
   }
 
@@ -31,16 +33,33 @@ class ComparisonTest : public testing::Test {
     for (verdicts = {}; now < start + span && verdicts.evictions.empty(); now += 100us) {
       if (now.time_since_epoch() % 1ms == 0us) seal();
       for (Follower& follower : followers) answer(follower);
-      if (now >= comparison.due()) comparison.judge(1, probation, verdicts, now);
+      if (now >= policy.due()) judge();
     }
     return now - start;
   }
 
+  void judge() {
+    if (own_wait > 0us) policy.waited(waits = {waits.total + own_wait, waits.count + 1}, now);
+    verdicts = policy.judge(now);
+    std::erase_if(verdicts.evictions,
+                  [&](const auto& eviction) { return eviction.if_host_is_slow && !host_is_slow; });
+    quiet_reports += verdicts.quiet.size();
+  }
+
+  // Each follower takes 8 ms, and 60 ms in a fifth of the time.
+  void begin_noise(Duration more_for_the_sick = {}) {
+    const auto noise = [this](Duration phase) {
+      return (now.time_since_epoch() + phase) % 500ms < 100ms ? 60ms : 8ms;
+    };
+    sick.link = [=] { return noise(0ms) + more_for_the_sick; };
+    other.link = [=] { return noise(30ms); };
+  }
+
   void seal() {
     round = round.next();
-    comparison.commands_ran();
-    comparison.sealed({round, Offset(round.value)}, now);
-    comparison.own_disk_synced(Offset(round.value), now);
+    policy.commands_ran();
+    policy.sealed({round, Offset(round.value)}, now);
+    policy.own_disk_synced(Offset(round.value), now);
     for (Follower& follower : followers) {
       follower.rounds.emplace_back(now + follower.link(), round);
       follower.syncs.emplace_back(follower.rounds.back().first + follower.disk, round);
@@ -54,7 +73,7 @@ class ComparisonTest : public testing::Test {
       progress.confirmed = rounds.front().second;
     for (; !syncs.empty() && syncs.front().first <= now; syncs.pop_front())
       progress.durable = Offset(syncs.front().second.value);
-    if (rounds.size() + syncs.size() < owed) comparison.heard(member.copy, progress, false, now);
+    if (rounds.size() + syncs.size() < owed) policy.acknowledged(member.copy, progress, {}, now);
   }
 
   void stall(Follower& follower, Duration length) {
@@ -64,8 +83,11 @@ class ComparisonTest : public testing::Test {
   const Timing timing;
   Instant now{1h};
   Round round;
-  Comparison comparison{timing, now};
-  Probation probation{timing};
+  EvictionPolicy policy{timing, now};
+  Duration own_wait{};  // For a processor, before each turn.
+  ProcessorWaits waits;
+  bool host_is_slow = false;
+  std::size_t quiet_reports = 0;
   Verdicts verdicts;
   std::array<Follower, 2> followers{{{{CopyId(2), NodeId{{2}}}}, {{CopyId(3), NodeId{{3}}}}}};
   Follower& sick = followers[0];
@@ -130,17 +152,61 @@ TEST(SelfDoubt, AsksEverMoreSeldomWhileNothingChanges) {
 }
 
 TEST_F(ComparisonTest, ProbationPassesOnlyWhileTheCopyKeepsPace) {
-  comparison.watch(sick.member, true, false, now);
-  probation.begin(sick.member.node, true, now);
+  policy.view_changed({.in_sync = {other.member}, .min_copies = 2, .sidelined = {sick.member.node}}, now);
   sick.link = [] { return 20ms; };
   run(5s);
-  EXPECT_TRUE(probation.bars(sick.member.node));
+  EXPECT_FALSE(policy.may_admit(sick.member, now));
 
   sick.link = other.link;
   run(timing.first_probation - 50ms);
-  EXPECT_TRUE(probation.bars(sick.member.node));
+  EXPECT_FALSE(policy.may_admit(sick.member, now));
   run(150ms);
-  EXPECT_FALSE(probation.bars(sick.member.node));
+  EXPECT_TRUE(policy.may_admit(sick.member, now));
+}
+
+TEST_F(ComparisonTest, ASteadyDelayIsFoundAmidNoiseThatIsWorseAndTheCopyStaysOut) {
+  begin_noise();
+  ASSERT_EQ(run(8s), 8s);
+  begin_noise(25ms);
+  ASSERT_LE(run(10s), 3200ms);
+  double took = 0, other_took = 0;
+  ASSERT_EQ(std::sscanf(verdicts.evictions.at(0).reason.c_str(),
+                        "its answers often took %lf ms, where another replica took %lf", &took, &other_took),
+            2);
+  EXPECT_GT(took, 5 + 2 * other_took);
+
+  policy.left(sick.member.copy, now);
+  policy.view_changed({.in_sync = {other.member}, .min_copies = 2}, now);
+  run(10s);
+  EXPECT_FALSE(policy.may_admit(sick.member, now));
+}
+
+TEST_F(ComparisonTest, AnotherShardsFindingAboutItsHostShortensThat) {
+  host_is_slow = true;
+  begin_noise();
+  ASSERT_EQ(run(8s), 8s);
+  begin_noise(25ms);
+  EXPECT_LE(run(10s), 900ms);
+}
+
+TEST_F(ComparisonTest, AStarvedPrimaryComparesNothingButReportsSilenceAndKeepsItsDeadline) {
+  own_wait = 30ms;
+  sick.link = [] { return 300ms; };
+  EXPECT_EQ(run(5s), 5s);
+  quiet_reports = 0;
+  stall(sick, 10s);
+  EXPECT_LE(run(5s), 300ms + timing.evict_after + timing.judge_every);
+  EXPECT_EQ(verdicts.evictions.at(0).early, std::nullopt);
+  EXPECT_GT(quiet_reports, 0);
+}
+
+TEST_F(ComparisonTest, AShardThatNeedsOneCopyEndsOneProbation) {
+  policy.view_changed({.min_copies = 2, .sidelined = {sick.member.node, other.member.node}}, now);
+  ASSERT_TRUE(policy.may_admit(other.member, now));
+  policy.began_admission(other.member.copy, now);
+  EXPECT_FALSE(policy.may_admit(sick.member, now));
+  policy.left(other.member.copy, now);
+  EXPECT_TRUE(policy.may_admit(sick.member, now));
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ struct Verdicts {
   struct Eviction {
     CopyId copy;
     std::string reason;
-    std::optional<Symptom> early;  // As in Evict.
+    std::optional<Symptom> early;  // As in Evict, and so is the next.
+    bool if_host_is_slow = false;
   };
   std::vector<Eviction> evictions;  // Each is repeated while its reason lasts.
   bool abdicate = false;

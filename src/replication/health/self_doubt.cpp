@@ -1,4 +1,4 @@
-#include "replication/self_doubt.h"
+#include "replication/health/self_doubt.h"
 
 #include <algorithm>
 #include <utility>

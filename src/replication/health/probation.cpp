@@ -1,4 +1,4 @@
-#include "replication/probation.h"
+#include "replication/health/probation.h"
 
 #include <algorithm>
 #include <utility>

@@ -13,7 +13,7 @@ namespace quorate::replication {
 
 class Pace {
  public:
-  static constexpr std::size_t kSlices = 64;
+  static constexpr std::size_t kSlices = 128;
 
   struct Goal {
     Barrier barrier;
@@ -36,6 +36,7 @@ class Pace {
   Instant syncing_since() const { return timed_ && round_reached_ ? timed_->set_at : kNever; }
   // When the goal was set for which it last completed a sync.
   Instant last_sync_began() const { return last_sync_.set_at; }
+  Duration last_sync_took() const { return last_sync_took_; }  // From the end of its round.
 
   // Null if the copy had nothing to do in it. Such a slice is not kept.
   const Slice* end_slice(bool busy, Instant now);
@@ -51,16 +52,19 @@ class Pace {
 
   // Each of these looks at the `last` slices, or as many as there are.
   std::size_t count() const { return count_; }
+  std::size_t count_unforgiven() const { return count_ - forgiven_; }
+  // The lower quartile of the waits. With `excuses`, an excused slice counts as no wait.
+  Duration base(std::size_t last, bool excuses = false) const;
+  Duration median(std::size_t last) const { return longest(last, std::min(last, count_) / 2); }
   // The longest wait once `skipped` longer ones are set aside.
   Duration longest(std::size_t last, std::size_t skipped) const;
   // Of the waits that ended. Zero unless there are that many slices, and waits ended in two of them.
   Duration shortest(std::size_t last) const;
   Duration longest_round(std::size_t last) const;
+  std::size_t count_ended(std::size_t last) const;  // The slices in which a wait ended.
   std::size_t count_over(std::size_t last, Duration bar) const;
   // More than one stall is needed to explain those.
   bool recurs(std::size_t last, Duration bar) const;
-  // Excused stalls fill three quarters of all the slices, and there were at least four of them.
-  bool stalls_without_pause() const;
   bool waits_for_disk(std::size_t last) const;
 
  private:
@@ -73,6 +77,7 @@ class Pace {
   std::optional<Goal> timed_;
   bool round_reached_ = false;
   Goal last_sync_;
+  Duration last_sync_took_{};
   Slice last_completed_;
   Slice open_;
   bool completed_ = false;  // Some goal was, in the open slice.

@@ -1,4 +1,4 @@
-#include "replication/pace.h"
+#include "replication/health/pace.h"
 
 #include <algorithm>
 #include <functional>
@@ -20,7 +20,10 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
     open_.wait = std::max(open_.wait, wait);
     open_.shortest = std::min(open_.shortest, wait);
     open_.progressed = completed_ = true;
-    if (timed_->barrier.durable > last_sync_.barrier.durable) last_sync_ = *timed_;
+    if (timed_->barrier.durable > last_sync_.barrier.durable) {
+      last_sync_ = *timed_;
+      last_sync_took_ = wait - last_completed_.round_wait;
+    }
     round_reached_ = false;
     timed_.reset();
   }
@@ -59,19 +62,24 @@ void Pace::add_to_tail(Duration wait) {
 Duration Pace::longest(std::size_t last, std::size_t skipped) const {
   std::array<Duration, kSlices> waits{};
   for (std::size_t age = 0; age < std::min(last, count_); ++age) waits[age] = slice(age).wait;
-  std::nth_element(waits.begin(), waits.begin() + skipped, waits.end(), std::greater());
+  std::nth_element(waits.begin(), waits.begin() + skipped, waits.begin() + last, std::greater());
   return waits[skipped];
+}
+
+Duration Pace::base(std::size_t last, bool excuses) const {
+  std::array<Duration, kSlices> waits{};
+  const std::size_t count = std::min(last, count_);
+  for (std::size_t age = 0; age < count; ++age)
+    waits[age] = excuses && slice(age).excused ? 0us : slice(age).wait;
+  std::nth_element(waits.begin(), waits.begin() + count / 4, waits.begin() + count);
+  return waits[count / 4];
 }
 
 Duration Pace::shortest(std::size_t last) const {
   if (count_ - forgiven_ < last) return {};
   Duration shortest = Duration::max();
-  std::size_t ended = 0;
-  for (std::size_t age = 0; age < last; ++age) {
-    shortest = std::min(shortest, slice(age).shortest);
-    ended += slice(age).shortest != Duration::max();
-  }
-  return ended >= 2 ? shortest : Duration::zero();
+  for (std::size_t age = 0; age < last; ++age) shortest = std::min(shortest, slice(age).shortest);
+  return count_ended(last) >= 2 ? shortest : Duration::zero();
 }
 
 Duration Pace::longest_round(std::size_t last) const {
@@ -79,6 +87,13 @@ Duration Pace::longest_round(std::size_t last) const {
   for (std::size_t age = 0; age < std::min(last, count_); ++age)
     longest = std::max(longest, slice(age).round_wait);
   return longest;
+}
+
+std::size_t Pace::count_ended(std::size_t last) const {
+  std::size_t ended = 0;
+  for (std::size_t age = 0; age < std::min(last, count_); ++age)
+    ended += slice(age).shortest != Duration::max();
+  return ended;
 }
 
 std::size_t Pace::count_over(std::size_t last, Duration bar) const {
@@ -96,15 +111,6 @@ bool Pace::recurs(std::size_t last, Duration bar) const {
     if (age > *latest + 1) return true;
   }
   return false;
-}
-
-bool Pace::stalls_without_pause() const {
-  std::size_t excused = 0, stalls = 0;
-  for (std::size_t age = 0; age < std::min(kSlices, count_ - forgiven_); ++age) {
-    excused += slice(age).excused;
-    stalls += slice(age).excused && slice(age).progressed;
-  }
-  return 4 * excused >= 3 * kSlices && stalls >= 4;
 }
 
 bool Pace::waits_for_disk(std::size_t last) const {

@@ -16,8 +16,8 @@ class SelfDoubt {
   // Takes the wait that every follower showed in a slice. Each returns what to report now, if anything.
   std::optional<Symptom> observe(Duration wait, bool all_quiet, Instant now);
   std::optional<Symptom> found(Symptom symptom, Instant now) { return report(symptom, {}, now); }
-  // The trouble is new, and its examination may still be going on.
-  bool fresh(Instant now) const { return now < began_at_ + timing_.doubt_again; }
+  // Until then the trouble is new, and its examination may still be going on.
+  Instant fresh_until() const { return began_at_ + timing_.doubt_again; }
 
  private:
   std::optional<Symptom> report(Symptom symptom, Duration wait, Instant now);

@@ -1,0 +1,32 @@
+// How long a wait must be to stand out from a healthy peer's.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/timeouts.h"
+
+namespace quorate::replication {
+
+// `usual` is among the longest waits of the healthy. Once that exceeds the margin and its default, queues are
+// forming, and a sound machine is then often several times slower than another for a while. So from there on
+// the bar rises steeply at first.
+constexpr Duration slow_bar(Duration usual, Duration margin) {
+  const Duration queueing = usual - std::max(margin, Timeouts().slow_margin);
+  return margin + 2 * usual + std::clamp(4 * queueing, Duration::zero(), 14 * margin);
+}
+
+// A copy's base wait is the lower quartile of its longest waits in each of the last `slices`. This compares
+// it with another copy's median, so that two copies which are both late most of the time never differ. The
+// difference must also hold in the last quarter of the slices, which rules out noise that has just begun or
+// ended. The more a copy stands out, the sooner that is known to be no chance.
+struct SteadyTest {
+  std::size_t slices;
+  int factor;
+  bool if_host_is_slow = false;  // As in Evict.
+
+  constexpr Duration bar(Duration other_base, Duration margin) const { return margin + factor * other_base; }
+};
+inline constexpr std::array<SteadyTest, 3> kSteadyTests{{{56, 4}, {128, 2}, {32, 2, true}}};
+
+}  // namespace quorate::replication
