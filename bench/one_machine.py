@@ -5,7 +5,7 @@ import contextlib
 import signal
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -33,7 +33,9 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def new_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, str, Path]]:
+def new_cluster(
+    arguments: argparse.Namespace, wrapper: Callable[[int], list[str]] = lambda port: []
+) -> Iterator[tuple[Cluster, str, Path]]:
     """Gives the harness's Cluster, the address for its clients, and a folder for their files."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as cleanup:
@@ -44,7 +46,8 @@ def new_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, str, P
         cluster.program = arguments.program or cluster.program
         for index in range(3 * arguments.shards):
             host = f"host-{index % (arguments.racks * arguments.hosts) + 1}"
-            cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False, host=host)
+            node = cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False, host=host)
+            node.wrapper = wrapper(node.port)
         cluster.start()
         cluster.create(arguments.shards, replicas=2)
         yield cluster, cluster.add_gateway().address if arguments.gateway else cluster.address, folder

@@ -40,6 +40,17 @@ class Gateway(Server):
         if wait:
             wait_until(ready, "the gateway to be ready")
 
+    def start_successor(self, cluster: "Cluster", wait: bool = True, **settings: object) -> "Gateway":
+        """A gateway that takes over from this one."""
+        new = Gateway(cluster, self.port, self.settings | {"take_over": True} | settings)
+        new.log_path = new.log_path.with_name(f"gateway-{self.port}-{len(cluster.gateways)}.log")
+        new.env, new.tls = self.env, self.tls
+        cluster.gateways.append(new)
+        new.start(wait=False)
+        if wait:
+            wait_until(lambda: "The new gateway is serving" in new.log(), "the new gateway")
+        return new
+
     def access(self) -> tuple[str | None, ssl.SSLContext | None]:
         return self.password, self.tls
 

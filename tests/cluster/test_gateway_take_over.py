@@ -14,26 +14,11 @@ from pathlib import Path
 
 import pytest
 from harness import QUORATE, Bench, Connection, wait_until
-from harness.gateway import Gateway
 
 
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(replicas=0)
-
-
-def successor(cluster, old, **settings):
-    new = Gateway(cluster, old.port, old.settings | {"take_over": True} | settings)
-    new.log_path = new.log_path.with_name(f"gateway-{len(cluster.gateways)}.log")
-    cluster.gateways.append(new)
-    new.start(wait=False)
-    return new
-
-
-def take_over(cluster, old, **settings):
-    new = successor(cluster, old, **settings)
-    wait_until(lambda: "The new gateway is serving" in new.log(), "the new gateway")
-    return new
 
 
 @pytest.mark.parametrize(("io", "threads"), [("auto", 0), ("auto", 2), ("epoll", 0), ("epoll", 2)])
@@ -43,7 +28,7 @@ def test_replacements_under_a_checked_load_cost_no_error(cluster, folder, io, th
     with contextlib.closing(Bench([gateway.address], folder, workload=workload, pipeline=4)) as load:
         load.wait_running()
         for _ in range(5):
-            old, gateway = gateway, take_over(cluster, gateway)
+            old, gateway = gateway, gateway.start_successor(cluster)
             assert old.wait_down() == 0
             wait_until(lambda: gateway.metric("commands_total") > 500, "the load")  # noqa: B023
         assert load.finish()["errors"] == 0
@@ -69,7 +54,7 @@ def test_no_connection_is_refused(cluster, folder):
         counts = [pool.submit(count, *place) for place in places.items()]
         for _ in range(5):
             wait_until(lambda: gateway.metric("commands_total") > 20, "the clients")  # noqa: B023
-            old, gateway = gateway, take_over(cluster, gateway)
+            old, gateway = gateway, gateway.start_successor(cluster)
             assert old.wait_down() == 0
     assert all(count.result() > 0 for count in counts)
     assert gateway.terminate() == 0 and not path.exists()
@@ -82,7 +67,7 @@ def test_a_client_keeps_all_that_it_has_set_up_though_the_old_gateway_is_stopped
         hello = client.call("HELLO", 3, "SETNAME", "trips")
         assert client.call("EVAL", script, 1, cluster.key(0)) == 1
         client.socket.sendall(b"*2\r\n$4\r\nECHO\r\n$4\r\nha")
-        take_over(cluster, old)
+        old.start_successor(cluster)
         assert old.terminate() == 0
         client.socket.sendall(b"lf\r\n")
         assert client.read() == "half"
@@ -96,7 +81,7 @@ def test_clients_that_cannot_move_yet_are_served_by_the_old_gateway(cluster):
         popper.send(("BLPOP", cluster.key(0), 0), ("PING",))
         wait_until(lambda: cluster.primary().info()["blocked_clients"] == "1", "the pop to block")
         assert watcher.call("WATCH", "k") == "OK" and subscriber.call("SUBSCRIBE", "news")[2] == 1
-        new = take_over(cluster, old)
+        new = old.start_successor(cluster)
         wait_until(lambda: "has taken over" in old.log(), "the old gateway to hear of it")
         assert new.call("INCR", "k") == new.call("PUBLISH", "news", "a") == 1
         assert new.call("RPUSH", cluster.key(0), "job") == 1
@@ -114,7 +99,7 @@ def test_a_client_whose_password_is_gone_stays_with_its_links(make_cluster):
         assert client.pipeline([("AUTH", "trips", "old"), ("INCR", "k")]) == ["OK", 1]
         assert other.call("CLIENT", "SETNAME", "other") == "OK"
         assert cluster.primary().call("ACL", "SETUSER", "trips", ">new", "<old") == "OK"
-        new = take_over(cluster, old)
+        new = old.start_successor(cluster)
         wait_until(lambda: "has taken over" in old.log(), "the old gateway to hear of it")
         wait_until(lambda: "name=other" in new.call("CLIENT", "LIST"), "the other client to move")
         assert client.call("INCR", "k") == 2 and old.running
@@ -123,11 +108,11 @@ def test_a_client_whose_password_is_gone_stays_with_its_links(make_cluster):
 
 def test_a_gateway_that_cannot_serve_does_not_take_over(cluster, folder):
     old = cluster.add_gateway(unix_socket=folder / "socket")
-    lost = successor(cluster, old, join=f"127.0.0.1:{cluster.take_port()}", hold_time=0.5)
+    lost = old.start_successor(cluster, wait=False, join=f"127.0.0.1:{cluster.take_port()}", hold_time=0.5)
     assert old.call("INCR", "k") == 1
     assert lost.wait_down() == 1 and "the running one goes on" in lost.log()
     assert old.call("INCR", "k") == 2 and (folder / "socket").exists()
-    assert take_over(cluster, old).call("INCR", "k") == 3
+    assert old.start_successor(cluster).call("INCR", "k") == 3
 
 
 @pytest.mark.parametrize("sound", [True, False])
