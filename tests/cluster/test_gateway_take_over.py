@@ -91,6 +91,21 @@ def test_clients_that_cannot_move_yet_are_served_by_the_old_gateway(cluster):
         assert [client.call("INCR", "k") for client in (popper, watcher, subscriber)] == [2, 3, 4]
 
 
+def test_a_script_that_has_just_run_at_the_old_gateway_is_known_to_the_new_one(cluster):
+    old, script = cluster.add_gateway(), "return redis.call('incr', KEYS[1])"
+    with old.connect() as staying:
+        assert staying.call("WATCH", "k") == "OK"
+        new = old.start_successor(cluster)
+        wait_until(lambda: "has taken over" in old.log(), "the old gateway to hear of it")
+        with new.connect() as client:
+            assert client.call("PING") == "PONG"
+            new.pause()
+            assert staying.call("EVAL", script, 1, cluster.key(0)) == 1
+            client.send(("EVALSHA", hashlib.sha1(script.encode()).hexdigest(), 1, cluster.key(1)))
+            new.resume()
+            assert client.read() == 1
+
+
 def test_a_client_whose_password_is_gone_stays_with_its_links(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     assert cluster.primary().call("ACL", "SETUSER", "trips", "on", ">old", "~*", "+@all") == "OK"

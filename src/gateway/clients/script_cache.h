@@ -8,6 +8,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <utility>
@@ -51,6 +52,9 @@ class ScriptCache {
   // Calls visit(user, body) for what it has come to answer for since `edition`, and brings that up to date.
   void visit_since(std::uint64_t& edition,
                    absl::FunctionRef<void(const std::string&, const std::string&)> visit) const;
+
+  // It may add scripts that another gateway has sent, and that have not been read yet.
+  std::function<void()> catch_up = [] {};
 
  private:
   struct Script {

@@ -33,6 +33,7 @@ ScriptCall find_script(Call& call) {
   ScriptCall script{command->has(commands::kScriptByHash), inner[1]};
   const std::string& user = call.client.login->user;
   ScriptCache& cache = call.parts.scripts;
+  if (script.by_hash) cache.catch_up();
   ScriptCache::Use* const use = script.use =
       script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
   if (use == nullptr) return script;

@@ -23,8 +23,8 @@ void Channel::flush() {
 }
 
 void Channel::read() {
-  // Each read ends at a client's socket.
-  constexpr int kReadsPerTurn = 64;
+  // Each read ends at a client's socket. The kernel holds fewer of them than this.
+  constexpr int kReadsPerTurn = 512;
   for (int reads = 0; reads < kReadsPerTurn && !ended_; ++reads) {
     const std::size_t before = input_.size();
     ended_ = !os::receive_with_descriptors(watch_.fd(), input_, sockets_);

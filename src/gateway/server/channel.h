@@ -38,6 +38,8 @@ class Channel {
   void flush();
   bool has_unsent() const { return !unsent_.empty(); }
 
+  // The loop calls it too, whenever input has come.
+  void read();
   std::optional<Frame> receive();
   // The other gateway has closed it. receive() still gives what came before.
   bool has_ended() const { return ended_; }
@@ -47,8 +49,6 @@ class Channel {
     std::string bytes;
     std::vector<os::Fd> sockets;
   };
-
-  void read();
 
   net::ReadWatch watch_;
   std::deque<Unsent> unsent_;

@@ -54,6 +54,10 @@ class Server {
     loop_.choose_io(local ? net::Io::kEpoll : settings_.io);
     if (settings_.tls_for_clients) loop_.start_handshake_threads();
     loop_.threads().set_count(settings_.io_threads.value_or(0));
+    gateway_.clients().parts().scripts.catch_up = [this] {
+      if (predecessor_) predecessor_->catch_up();
+      if (successor_) successor_->catch_up();
+    };
   }
 
   void run() {

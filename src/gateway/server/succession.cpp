@@ -50,8 +50,18 @@ void Succession::take(Channel::Frame frame) {
   }
 }
 
+void Succession::catch_up() {
+  channel_.read();
+  while (std::optional<Channel::Frame> frame = channel_.receive()) {
+    const bool is_news = frame->kind == FrameKind::kHandover && frame->sockets.empty();
+    is_news ? take(std::move(*frame)) : postponed_.push_back(std::move(*frame));
+  }
+}
+
 Instant Succession::tick(Instant now) {
-  while (std::optional<Channel::Frame> frame = channel_.receive()) take(std::move(*frame));
+  for (catch_up(); !postponed_.empty();) {
+    for (Channel::Frame& frame : std::exchange(postponed_, {})) take(std::move(frame));
+  }
   channel_.flush();
   const bool all_sent = !take_in_ && wound_up_by_ != kNever && !channel_.has_unsent();
   ended_ = channel_.has_ended() || all_sent || now >= wound_up_by_;

@@ -31,6 +31,8 @@ class Succession final : Handover::Peer {
   // No further client is passed. It ends once those that are under way have arrived.
   void wind_up();
   bool has_ended() const { return ended_; }
+  // Acts on all that has come, but for clients. So it may be called in the middle of a request.
+  void catch_up();
   // Call it before each turn of the gateway. It returns when it is next due.
   Instant tick(Instant now);
 
@@ -43,6 +45,7 @@ class Succession final : Handover::Peer {
   Handover handover_;
   const TakeIn take_in_;  // Only the new gateway has one.
   std::vector<os::Fd> listeners_;
+  std::vector<Channel::Frame> postponed_;
   bool replaced_ = false;
   bool ended_ = false;
   Instant wound_up_by_ = kNever;  // The other gateway may be frozen.
