@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from harness import Bench, Cluster, Node, wait_until
+from harness import Bench, Cluster, Error, Node, wait_until
 
 PATIENCE = 1800
 # What one of 180 shards has.
@@ -47,9 +47,13 @@ def fill(cluster: Cluster, gigabytes: float, compacted: bool) -> None:
 
 def read(cluster: Cluster, keys: list[str]) -> dict[str, Any]:
     with cluster.primary().connect() as connection:
-        return dict(
-            zip(keys, connection.pipeline([("GET" if key[:3] == "pos" else "HGETALL", key) for key in keys]))
-        )
+        commands = [("GET" if key[:3] == "pos" else "HGETALL", key) for key in keys]
+        replies = connection.pipeline(commands)
+    # A resharding moves some of them to other shards.
+    return {
+        command[1]: cluster.call(*command) if isinstance(reply, Error) else reply
+        for command, reply in zip(commands, replies)
+    }
 
 
 def check(cluster: Cluster) -> None:

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/entry.h"
 #include "keyspace/hash/hashes.h"
+#include "keyspace/hash/packed_hash.h"
 #include "keyspace/message_effects.h"
 #include "keyspace/prefetcher.h"
 #include "keyspace/strings.h"
@@ -196,6 +197,11 @@ bool visit_effects(std::string_view entries,
       Handle handle = scratch.locate(entry->slot, key);
       if (type_of(code) == Type::kString) {
         StringEffect(code, in);
+      } else if (code == kPutString ||
+                 code == kPutHash) {  // Nearly all of a restore, so they too are only read.
+        read_deadline(in);
+        const std::string_view value = in.string();
+        if (code == kPutHash && !SpelledHash::read(value, [](const Field&) {})) return false;
       } else if (!in.ok() || !apply_effect(scratch, handle, code, in)) {
         return false;
       }

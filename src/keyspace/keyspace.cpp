@@ -52,8 +52,9 @@ Keyspace::Keyspace(std::uint64_t seed) : random_(seed) {}
 Keyspace::~Keyspace() = default;
 
 bool Keyspace::free_in_pace() {
+  constexpr std::size_t kStepsForALoad = 32;
   store_.free_in_pace();
-  return free_step();
+  return lanes_ ? store_.free_step(kStepsForALoad * kFreeStep) : free_step();
 }
 
 std::string_view Keyspace::close_entries() {
@@ -250,7 +251,8 @@ void Keyspace::begin_load(std::uint64_t stored_bytes) {
     lanes_ = std::make_unique<Lanes>(store_, Lanes::Options{.look_ahead = stored_bytes / 8});
 }
 
-bool Keyspace::load_has_room() { return !lanes_ || lanes_->has_room(); }
+// The data that a load replaces gives no memory back until nearly all of it is freed, so that goes first.
+bool Keyspace::load_has_room() { return !lanes_ || (lanes_->has_room() && !store_.has_garbage()); }
 
 bool Keyspace::await_load_room() { return !lanes_ || lanes_->await_room(); }
 

@@ -56,11 +56,17 @@ Instant BulkPace::turn(Urgency urgency, absl::FunctionRef<Delivery()> look, Step
       return now + std::min(time_for(-credit_) + 1us, kGrowEvery);
     }
     if (now - began > manners.thread_share * usual_gap_) return now;
-    const std::optional<std::size_t> sent = step(std::min(static_cast<std::size_t>(wanted), largest_step_));
+    const std::optional<std::size_t> sent = step(static_cast<std::size_t>(wanted));
     if (!sent) return kNever;
-    credit_ -= static_cast<double>(*sent);
+    took_step(*sent);
     note_sent(delivery = look());
   }
+}
+
+std::optional<Instant> BulkPace::waits_until(Urgency urgency, const Delivery& delivery) {
+  const Instant next = turn(
+      urgency, [&] { return delivery; }, [](std::size_t) { return std::nullopt; });
+  return next == kNever ? std::nullopt : std::optional(next);
 }
 
 void BulkPace::note_sent(const Delivery& delivery) {

@@ -31,13 +31,13 @@ class BulkPace {
   // Sends about this many bytes, and returns how many it sent. None if it has to wait for something else.
   using Step = absl::FunctionRef<std::optional<std::size_t>(std::size_t bytes)>;
 
-  explicit BulkPace(std::size_t largest_step) : largest_step_(largest_step) {}
-
   // Takes the steps that are due, for as long as the thread can spare. Returns when to call again, which is
   // never if a step had to wait.
   Instant turn(Urgency urgency, absl::FunctionRef<Delivery()> look, Step step);
 
-  double bytes_per_second() const { return rate_ * 1e6; }
+  // These two serve a flow that takes its own steps. It asks again at the time given, until there is none.
+  std::optional<Instant> waits_until(Urgency urgency, const Delivery& delivery);
+  void took_step(std::size_t bytes) { credit_ -= static_cast<double>(bytes); }
 
  private:
   using Micros = std::chrono::duration<double, std::micro>;
@@ -56,7 +56,6 @@ class BulkPace {
   Duration time_for(double bytes) const { return Duration(static_cast<Duration::rep>(bytes / rate_)); }
   double bytes_in(Duration time) const { return rate_ * static_cast<double>(time.count()); }
 
-  std::size_t largest_step_;
   double rate_ = 16;   // Bytes in a microsecond.
   double credit_ = 0;  // Bytes. A step may go unless this is negative.
   std::optional<Instant> credited_at_;

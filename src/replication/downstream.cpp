@@ -23,7 +23,6 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       acked_{.end = welcome.from},
       heard_at_(now),
       brake_(context.options, context.copy.end(), now + kFirstAckWithin),
-      pace_(2 * context.options.step_bytes()),
       pieces_(context, link, welcome) {
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
   wire::send(context.host, link, welcome);
@@ -74,6 +73,7 @@ Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, 
            sent_ + kUnsentFrames * context_->options.frame_bytes < rounds.sealed_end();
   };
   const auto step = [&](std::size_t bytes) -> std::optional<std::size_t> {
+    bytes = std::min(bytes, 2 * context_->options.step_bytes());
     if (!pieces_.walking()) {
       const std::size_t sent = send_stream(rounds, sync_to, window, bytes, now);
       return sent > 0 ? std::optional(sent) : std::nullopt;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "replication/brake.h"
+#include "replication/bulk_pace.h"
 #include "replication/dataset.h"
 
 namespace quorate::replication {
@@ -37,6 +38,7 @@ class Export {
   bool has_snapshot() const { return has_snapshot_; }
   // It has been up to date, or has no end to reach.
   bool finished() const { return finished_; }
+  Urgency urgency() const { return brake_.pressed() ? Urgency::kUrgent : Urgency::kRoutine; }
   // As Brake::write_limit.
   Offset write_limit(Instant now);
 

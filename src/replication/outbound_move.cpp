@@ -5,8 +5,7 @@
 namespace quorate::replication {
 namespace {
 
-// The target's own rounds pace the move. Few frames in flight also keep the final stop short.
-constexpr std::uint64_t kFramesInFlight = 8;
+constexpr std::uint64_t kFramesInFlight = 64;
 
 }  // namespace
 
@@ -32,7 +31,8 @@ bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
   if (receipt.frames < frames_confirmed_ || receipt.frames > frames_sent_) return false;
   if (stage_ == Stage::kCopying) longest_wait_ = std::max(longest_wait_, now - progress_at_);
   if (stage_ == Stage::kOffering) stage_ = Stage::kCopying;
-  frames_confirmed_ = receipt.frames;
+  for (; frames_confirmed_ < receipt.frames; ++frames_confirmed_, unconfirmed_.pop_front())
+    bytes_confirmed_ += unconfirmed_.front();
   progress_at_ = now;
   return true;
 }
@@ -89,9 +89,21 @@ Instant OutboundMove::turn(Instant now) {
   return give_up;
 }
 
+// The path that sets the pace ends at the target's disks, since its clients wait for those too. Clients of
+// the stopped slots wait for the last chunks, which are therefore not paced.
 Instant OutboundMove::send_chunks(Instant now) {
+  if (stage_ == Stage::kDraining) return send_chunk(now) || stage_ == Stage::kFailed ? now : kNever;
+  const auto look = [this] {
+    return Delivery{context_.host.delivery(link_).at, bytes_sent_, bytes_confirmed_};
+  };
+  const auto step = [&](std::size_t) { return stage_ == Stage::kCopying ? send_chunk(now) : std::nullopt; };
+  const Instant next = pace_.turn(source_->urgency(), look, step);
+  return stage_ == Stage::kCopying ? next : now;
+}
+
+std::optional<std::size_t> OutboundMove::send_chunk(Instant now) {
   // A small range stops at the first receipt, so its changes must not fill the window meanwhile.
-  if (frames_sent_ - frames_confirmed_ >= (frames_confirmed_ > 0 ? kFramesInFlight : 2)) return kNever;
+  if (unconfirmed_.size() >= (frames_confirmed_ > 0 ? kFramesInFlight : 2)) return std::nullopt;
   bool last = false;
   if (chunks_sent_ == chunk_.size()) {
     chunk_.clear();
@@ -99,30 +111,33 @@ Instant OutboundMove::send_chunks(Instant now) {
     const Export::Step step = source_->next(chunk_);
     if (step == Export::Step::kLost) {
       end(Stage::kFailed, "the copy fell too far behind");
-      return now;
+      return std::nullopt;
     }
     if (step == Export::Step::kDone && chunk_.size() <= context_.options.frame_bytes) {
       last = stage_ == Stage::kDraining;
       // Whatever is in flight at the stop lengthens it, so a large backlog goes first. So does the first
       // frame, which shows how slow the target is, and makes it drop a copy that holds it up.
-      if (frames_sent_ - frames_confirmed_ <= 2 && frames_confirmed_ > 0) stage_ = Stage::kDraining;
-      if (chunk_.empty() && !last && frames_sent_ > 0) return stage_ == Stage::kDraining ? now : kNever;
+      if (bytes_sent_ - bytes_confirmed_ <= 2 * context_.options.frame_bytes && frames_confirmed_ > 0 &&
+          unconfirmed_.size() <= kFramesInFlight / 2)
+        stage_ = Stage::kDraining;
+      if (chunk_.empty() && !last && frames_sent_ > 0) return std::nullopt;
     }
     if (chunk_.empty() && !last && (frames_sent_ > 0 || step != Export::Step::kDone)) {
-      progress_at_ = frames_sent_ == frames_confirmed_ ? now : progress_at_;
-      return now;
+      progress_at_ = unconfirmed_.empty() ? now : progress_at_;
+      return 0;
     }
   }
   const std::string_view part = std::string_view(chunk_).substr(chunks_sent_, context_.options.frame_bytes);
   chunks_sent_ += part.size();
   bytes_sent_ += part.size();
   ++frames_sent_;
+  unconfirmed_.push_back(part.size());
   wire::send(context_.host, link_, wire::MoveChunk{last}, part);
   if (last) {
     stage_ = Stage::kConfirming;
     last_round_ = rounds_.executed({}, {}).round;
   }
-  return now;
+  return part.size();
 }
 
 }  // namespace quorate::replication

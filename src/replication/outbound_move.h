@@ -1,6 +1,8 @@
 // The source's side of a slot move (S15): sends an Export of the slots, stops them, and reports the end.
 #pragma once
 
+#include <deque>
+
 #include "replication/export.h"
 #include "replication/frames.h"
 #include "replication/rounds.h"
@@ -41,6 +43,7 @@ class OutboundMove {
 
   Duration patience() const;
   Instant send_chunks(Instant now);
+  std::optional<std::size_t> send_chunk(Instant now);  // As BulkPace::Step.
   void end(Stage stage, std::string_view why);
 
   Context& context_;
@@ -58,6 +61,9 @@ class OutboundMove {
   std::uint64_t frames_sent_ = 0;
   std::uint64_t frames_confirmed_ = 0;
   std::uint64_t bytes_sent_ = 0;
+  std::uint64_t bytes_confirmed_ = 0;
+  std::deque<std::size_t> unconfirmed_;  // The sizes of the frames in flight.
+  BulkPace pace_;
   Round last_round_;
 };
 

@@ -14,6 +14,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// One huge sync at the end would hold up any node that shares the disk.
+constexpr std::uint64_t kSyncPartEvery = 8 << 20;
+
 // Of what the list says, however it is laid out.
 std::string checksum_of(const std::vector<ArchivePart>& parts) {
   std::string text;
@@ -34,6 +37,7 @@ void PartWriter::add(std::string_view entries) {
 void PartWriter::write_block(std::string_view payload) {
   const std::string block = block_header({blocks_++, 0, payload}, 0).append(payload);
   file_->write(size_, block);
+  if (size_ % kSyncPartEvery + block.size() >= kSyncPartEvery) file_->sync();
   size_ += block.size();
   part_.bytes += payload.size();
 }

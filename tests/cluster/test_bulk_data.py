@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 MB = 1 << 20
 
@@ -48,3 +50,28 @@ def test_a_slow_backup_ends_beside_heavy_writes_and_holds_up_no_read(make_cluste
             due += len(entries) / (5 * MB)
             time.sleep(max(0, due - time.monotonic()))
     assert max(reads) < 1.5
+
+
+def test_a_full_copy_frees_the_data_that_it_replaces_first(make_cluster):
+    cluster = make_cluster(shards=1, backlog_memory="16mb", compact_after="1mb")
+    primary, replica, _ = cluster.copies()
+    script = "for i = 1, ARGV[1] do redis.call('SET', KEYS[1] .. i, ARGV[2]) end"
+
+    def fill(size):
+        with primary.connect() as client:
+            for tag in range(1500):
+                client.send(("EVAL", script, 1, f"{{{tag}}}", 100_000 // size, "v" * size))
+            assert [client.read() for _ in range(1500)] == [None] * 1500
+
+    fill(100)
+    cluster.wait_identical()
+    alone = replica.heap()
+    replica.terminate()
+    assert primary.call("FLUSHALL") == "OK"
+    for _ in range(2):  # More than the log is kept for.
+        fill(20_000)
+    replica.start()
+    cluster.wait_healthy()
+    assert "taking a full copy" in replica.log().split("is listening")[-1]
+    peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{replica.pid}/status").read_text())[1]) << 10
+    assert peak < alone + 90 * MB

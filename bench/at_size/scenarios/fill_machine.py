@@ -13,7 +13,13 @@ def fill(shard: LargeShard, number: int, gigabytes: float) -> None:
     first = int(cluster.shard(number)["slots"].split("-")[0])
     options = DATA | {"first_slot": first, "last_slot": first + 90, "gigabytes": gigabytes}
     generator = Bench(
-        [cluster.address], cluster.dir.parent, cluster.env, threads=4, duration=0, no_read_back=True, **options
+        [cluster.address],
+        cluster.dir.parent,
+        cluster.env,
+        threads=4,
+        duration=0,
+        no_read_back=True,
+        **options,
     )
     assert generator.wait_down(PATIENCE) == 0, generator.log()
     cluster.wait_healthy(PATIENCE)

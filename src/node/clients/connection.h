@@ -61,7 +61,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   // What few connections need.
   struct Extras {
     LateAnswer late_answer;
-    std::shared_ptr<replication::Export> export_source;
+    std::shared_ptr<class PacedExport> exporting;
     std::optional<Imports::Guard> importing;
     std::string migration;                  // The token that it gave to QUORATE HOLD JOIN.
     std::size_t answered_input = 0;         // How much of its next input the primary has answered.

@@ -12,6 +12,7 @@
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
 #include "keyspace/message_effects.h"
+#include "node/clients/paced_export.h"
 #include "node/commands/families.h"
 #include "resp/refusals.h"
 
@@ -61,13 +62,16 @@ std::optional<Position> read_start(Call& call, Position end) {
 void export_entries(Call& call) {
   if (refuse_if_withheld(call)) return;
   replication::ShardCopy& replica = backup_parts(call).replica;
-  std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
+  Connection& client = client_of(call);
+  std::shared_ptr<PacedExport>& exporting = client.extras().exporting;
   if (call.size() > 2) {
     const std::optional<Position> from = read_start(call, replica.stats().status.position);
     if (!from) return;
-    source = replica.export_changes(*from);
+    exporting = std::make_shared<PacedExport>(replica.export_changes(*from));
   }
-  if (!source) source = replica.begin_export();
+  if (!exporting) exporting = std::make_shared<PacedExport>(replica.begin_export());
+  replication::Export* const source = &exporting->source();
+  const std::size_t mark = client.out().size();
   std::string entries;
   const Step step = !source->needs() ? Step::kLost : call.size() > 2 ? Step::kMore : source->next(entries);
   if (step == Step::kLost) {
@@ -77,7 +81,12 @@ void export_entries(Call& call) {
   call.reply.integer(step == Step::kDone ? 1 : 0);
   call.reply.bulk(replica.view()->slots.text());
   call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(entries) : entries);
-  if (source->has_snapshot()) return;
+  if (source->has_snapshot()) {
+    exporting->replied(client.out().size() - mark);
+    if (!call.may_block || step == Step::kDone) return;
+    // The reply is whole, so only the next request waits.
+    return answer_when(call, [&](resp::Writer&, Instant now) { return exporting->waits_until(client, now); });
+  }
   call.reply.integer(static_cast<std::int64_t>(source->position().tenure.value));
   call.reply.integer(static_cast<std::int64_t>(source->position().offset.value));
 }

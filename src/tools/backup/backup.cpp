@@ -15,7 +15,7 @@ namespace {
 using storage::ArchivePart;
 using storage::PartWriter;
 
-constexpr int kRequestsInFlight = 4;
+constexpr int kRequestsInFlight = 64;  // The node sets the pace.
 // A shard that fails over is saved again from its start, a few times at most.
 constexpr int kMaxTries = 4;
 constexpr Duration kFailoverPatience = 15s;

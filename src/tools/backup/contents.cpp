@@ -10,6 +10,7 @@
 #include "keyspace/holds.h"
 #include "keyspace/library.h"
 #include "keyspace/snapshot.h"
+#include "os/processors.h"
 
 namespace quorate::tools {
 namespace {
@@ -18,6 +19,7 @@ using keyspace::Keyspace;
 
 // The share of the machine's memory that all threads together may fill with scratch keys.
 constexpr std::uint64_t kScratchShare = 8;
+constexpr std::size_t kMostThreadsForAPart = 8;
 constexpr std::size_t kPieceOfValueBytes = 64 << 10;
 
 constexpr auto kLibrary = static_cast<char>(keyspace::LibraryKey::kLibrary);
@@ -60,7 +62,9 @@ BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet
         fmt::format("{} does not hold slots {}", job.folder.string(), (*wanted - slots_).text()));
   }
   const auto machine = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  memory_per_part_ = machine / kScratchShare / std::clamp<std::size_t>(needed.size(), 1, job.parallel);
+  const std::size_t at_once = std::clamp<std::size_t>(needed.size(), 1, job.parallel);
+  memory_per_part_ = machine / kScratchShare / at_once;
+  threads_per_part_ = std::clamp<std::size_t>(os::usable_processors() / at_once, 1, kMostThreadsForAPart);
 
   std::vector<std::optional<Part>> parts(needed.size());
   const auto examine = [&](std::size_t index) {
@@ -79,11 +83,17 @@ BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet
 
 void BackupContents::measure(Part& part) {
   const SlotSet slots = part.saved.slots() & slots_;
-  part.library = part.saved.replay(slots, memory_per_part_, [&](Keyspace& scratch, Slot slot) {
+  const auto weigh = [&](Keyspace& scratch, Slot slot) {
     drop_expired(scratch, slot);
     const std::uint64_t before = settled_bytes(scratch);
     scratch.store().drop(slot);
     bytes_[slot] = before - std::min(before, settled_bytes(scratch));
+  };
+  part.shares = part.saved.split(slots, threads_per_part_);
+  client::fan_out(part.shares.size(), [&](std::size_t share) {
+    SavedPart::Library library =
+        part.saved.replay(part.shares[share], memory_per_part_ / part.shares.size(), weigh);
+    if (share == 0) part.library = std::move(library);
   });
   const auto mark = part.library.extract(std::string(keyspace::Holds::kKey));
   for (const keyspace::Holds holds(mark ? mark.mapped() : ""); const keyspace::Hold& hold : holds.all()) {
@@ -108,25 +118,27 @@ void BackupContents::drop_expired(Keyspace& scratch, Slot slot) const {
 }
 
 void BackupContents::describe(const Part& part, const SlotSet& slots,
-                              absl::FunctionRef<void(Slot, std::string_view)> visit) const {
+                              absl::FunctionRef<void(Slot, std::string_view, bool)> visit) const {
   std::string entries;
   keyspace::EntryWriter out(entries);
-  const auto pass_on = [&](Slot slot) {
+  const auto pass_on = [&](Slot slot, bool ends_key) {
     out.close();
-    visit(slot, entries);
+    visit(slot, entries, ends_key);
     entries.clear();
   };
-  part.saved.replay(part.saved.slots() & slots, memory_per_part_, [&](Keyspace& scratch, Slot slot) {
-    drop_expired(scratch, slot);
-    for_each_item(scratch, slot, [&](const keyspace::Item& item) {
-      const keyspace::Recorder key(out, slot, item.key());
-      keyspace::describe(item, key);
-      if (item.boxed()) {
-        for (const auto walk = item.object().walk(); !walk->next(key, kPieceOfValueBytes);) pass_on(slot);
-      }
-      pass_on(slot);
-    });
-  });
+  part.saved.replay(part.saved.slots() & slots, memory_per_part_ / part.shares.size(),
+                    [&](Keyspace& scratch, Slot slot) {
+                      drop_expired(scratch, slot);
+                      for_each_item(scratch, slot, [&](const keyspace::Item& item) {
+                        const keyspace::Recorder key(out, slot, item.key());
+                        keyspace::describe(item, key);
+                        if (item.boxed()) {
+                          for (const auto walk = item.object().walk(); !walk->next(key, kPieceOfValueBytes);)
+                            pass_on(slot, false);
+                        }
+                        pass_on(slot, true);
+                      });
+                    });
 }
 
 std::uint64_t BackupContents::bytes_in(const SlotSet& slots) const {

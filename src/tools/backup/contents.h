@@ -16,6 +16,7 @@ class BackupContents {
   struct Part {
     SavedPart saved;
     SavedPart::Library library;
+    std::vector<SlotSet> shares;  // Its wanted slots, dealt out to threads.
   };
 
   const std::vector<Part>& parts() const { return parts_; }
@@ -28,7 +29,7 @@ class BackupContents {
 
   // Gives entries that make those of the part's keys that lie in `slots`, a large value in several.
   void describe(const Part& part, const SlotSet& slots,
-                absl::FunctionRef<void(Slot, std::string_view entries)> visit) const;
+                absl::FunctionRef<void(Slot, std::string_view entries, bool ends_key)> visit) const;
 
  private:
   void measure(Part& part);
@@ -36,6 +37,7 @@ class BackupContents {
 
   const keyspace::UnixMillis now_;
   std::uint64_t memory_per_part_ = 0;
+  std::size_t threads_per_part_ = 1;
   std::vector<Part> parts_;
   SlotSet slots_;
   std::vector<std::uint64_t> bytes_ = std::vector<std::uint64_t>(kSlotCount);

@@ -1,11 +1,14 @@
 #include "tools/backup/importer.h"
 
+#include <thread>
+
 #include "client/retry.h"
 
 namespace quorate::tools {
 namespace {
 
-constexpr std::size_t kBatchBytes = 128 << 10;
+constexpr std::size_t kBatchBytes = 64 << 10;
+constexpr std::size_t kBatchesInFlight = 32;
 // A node may close a connection that is idle for longer, and a request that finds that out is in doubt.
 constexpr Duration kBriefPause = 20ms;
 
@@ -61,13 +64,79 @@ std::string Importer::begin(const SlotSet& slots, bool replace) {
   return token;
 }
 
-void Importer::add(const std::string& token, std::string_view entries) {
-  if (entries_.append(entries).size() >= kBatchBytes) flush(token);
+void Importer::add(const std::string& token, std::string_view entries, bool ends_key) {
+  if (entries_.append(entries).size() < (ends_key ? kBatchBytes : 2 * kBatchBytes)) return;
+  send_batch(token);
+  continues_key_ = !ends_key;
 }
 
 void Importer::flush(const std::string& token) {
-  if (!entries_.empty()) request([&] { return send("LOAD", token, entries_); });
-  entries_.clear();
+  if (!entries_.empty()) send_batch(token);
+  take_replies(token, in_flight_.size());
+}
+
+// A node may refuse one request and take the next, so a batch that depends on an earlier one waits for it.
+void Importer::send_batch(const std::string& token) {
+  std::string batch = std::exchange(entries_, {});
+  entries_.reserve(2 * kBatchBytes);
+  await_pace(token);
+  if (continues_key_ || batch.size() > request_bytes_ || os::now() >= trusted_until_) {
+    take_replies(token, in_flight_.size());
+    return request([&] { return send("LOAD", token, batch); });
+  }
+  try {
+    client_->queue({"QUORATE", "IMPORT", "LOAD", token, batch});
+    client_->flush();
+  } catch (const client::ConnectionError& error) {
+    hang_up();
+    throw InDoubt(error.what());
+  }
+  trusted_until_ = os::now() + kBriefPause;
+  delivery_.sent += batch.size();
+  pace_.took_step(batch.size());
+  in_flight_.push_back(std::move(batch));
+}
+
+// Its slots refuse clients until it ends, so a restore is urgent.
+void Importer::await_pace(const std::string& token) {
+  for (;;) {
+    while (in_flight_.size() >= kBatchesInFlight ||
+           (!in_flight_.empty() && (!client_->unread().empty() || client_->has_input({}))))
+      take_replies(token, 1);
+    delivery_.at = os::now();
+    const std::optional<Instant> until = pace_.waits_until(replication::Urgency::kUrgent, delivery_);
+    if (!until) return;
+    std::this_thread::sleep_for(*until - delivery_.at);
+  }
+}
+
+// After a refusal it takes all the replies, and then repeats the refused batches one by one.
+void Importer::take_replies(const std::string& token, std::size_t count) {
+  std::vector<std::string> refused;
+  try {
+    for (std::size_t taken = 0; !in_flight_.empty() && (taken < count || !refused.empty()); ++taken) {
+      const resp::Reply reply = client_->receive();
+      if (reply.is_error() && is_kind_of(resp::reason_of(reply.text), resp::Reason::kInDoubt))
+        throw InDoubt(client_->address().text() + ": " + reply.text);
+      delivery_.delivered += in_flight_.front().size();
+      if (reply.is_error()) refused.push_back(std::move(in_flight_.front()));
+      in_flight_.pop_front();
+    }
+  } catch (const std::runtime_error& error) {
+    hang_up();
+    throw InDoubt(error.what());
+  }
+  for (const std::string& batch : refused) {
+    trusted_until_ = {};
+    request([&] { return send("LOAD", token, batch); });
+  }
+}
+
+void Importer::hang_up() {
+  client_.reset();
+  in_flight_.clear();
+  trusted_until_ = {};
+  primary_.ask_again();
 }
 
 // If the shard no longer knows the token, a try that was in doubt has ended the restore.
@@ -97,9 +166,7 @@ void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) 
           remedy_for(reason) == resp::Remedy::kRetry || remedy_for(reason) == resp::Remedy::kRoom;
       throw client::RefusedError(reason, error, reason != resp::Reason::kReadOnly && !(patient && passing));
     } catch (const std::runtime_error&) {
-      client_.reset();
-      trusted_until_ = {};
-      primary_.ask_again();
+      hang_up();
       throw;
     }
   };
@@ -110,7 +177,7 @@ void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) 
 resp::Reply Importer::open() {
   resp::Reply reply = client_->call({"QUORATE", "IMPORT", "OPEN"});
   if (!reply.is_error())
-    request_bytes_ = std::clamp<std::size_t>(reply.elements.at(1).integer / 2, 1, 2 * kBatchBytes);
+    request_bytes_ = std::clamp<std::size_t>(reply.elements.at(1).integer / 2, 1, 4 * kBatchBytes);
   return reply;
 }
 

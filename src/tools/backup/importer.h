@@ -4,8 +4,10 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
+#include "replication/bulk_pace.h"
 #include "tools/backup/shards.h"
 
 namespace quorate::tools {
@@ -42,11 +44,17 @@ class Importer {
   void probe();
   // Returns the restore's token. Whatever is still on its way with an earlier one will be refused.
   std::string begin(const SlotSet& slots, bool replace);
-  void add(const std::string& token, std::string_view entries);
+  // With `ends_key`, no later entries depend on these.
+  void add(const std::string& token, std::string_view entries, bool ends_key);
+  // Returns once the shard has confirmed all that was added.
   void flush(const std::string& token);
   void end(const std::string& token, std::string_view library);
 
  private:
+  void send_batch(const std::string& token);
+  void await_pace(const std::string& token);
+  void take_replies(const std::string& token, std::size_t count);
+  void hang_up();
   void request(absl::FunctionRef<resp::Reply()> exchange, bool patient = true);
   resp::Reply open();
   resp::Reply send(const char* step, const std::string& token, std::string_view entries);
@@ -57,6 +65,10 @@ class Importer {
   std::size_t request_bytes_ = 0;  // Of entries.
   Instant trusted_until_{};        // That the connection is still open.
   std::string entries_;
+  bool continues_key_ = false;         // They do.
+  std::deque<std::string> in_flight_;  // Batches that may take effect in any order.
+  replication::Delivery delivery_;     // Of those.
+  replication::BulkPace pace_;
 };
 
 }  // namespace quorate::tools

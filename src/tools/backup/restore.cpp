@@ -14,6 +14,7 @@ namespace quorate::tools {
 namespace {
 
 constexpr int kMaxLoads = 4;
+constexpr std::uint64_t kCountEvery = 64 << 10;  // The threads share their counters.
 
 // One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own. If its
 // user may not ask, it leaves all expiry to the nodes.
@@ -164,19 +165,30 @@ std::vector<Restore::Target*> Restore::load(const std::vector<Target*>& targets,
       outcomes[target].in_doubt = true;
     }
   };
-  const auto load_part = [&](std::size_t index) {
-    const BackupContents::Part& part = contents_.parts()[index];
+  const auto load_share = [&](const BackupContents::Part& part, const SlotSet& share) {
     std::deque<Importer> importers;
     for (const Target* target : targets) importers.push_back(importer_for(*target));
-    const auto add = [&](Slot slot, std::string_view entries) {
-      const std::size_t target = by_slot[slot];
-      unless_in_doubt(target, [&] { importers[target].add(targets[target]->token, entries); });
-      outcomes[target].bytes += entries.size();
-      progress.bytes += entries.size();
+    std::vector<std::uint64_t> uncounted(targets.size());
+    const auto count = [&](std::size_t target) {
+      outcomes[target].bytes += uncounted[target];
+      progress.bytes += std::exchange(uncounted[target], 0);
     };
-    if (!(part.saved.slots() & slots).empty()) contents_.describe(part, slots, add);
-    for (std::size_t target = 0; target < targets.size(); ++target)
+    const auto add = [&](Slot slot, std::string_view entries, bool ends_key) {
+      const std::size_t target = by_slot[slot];
+      unless_in_doubt(target, [&] { importers[target].add(targets[target]->token, entries, ends_key); });
+      if ((uncounted[target] += entries.size()) >= kCountEvery) count(target);
+    };
+    contents_.describe(part, share, add);
+    for (std::size_t target = 0; target < targets.size(); ++target) {
       unless_in_doubt(target, [&] { importers[target].flush(targets[target]->token); });
+      count(target);
+    }
+  };
+  const auto load_part = [&](std::size_t index) {
+    const BackupContents::Part& part = contents_.parts()[index];
+    client::fan_out(part.shares.size(), [&](std::size_t share) {
+      if (const SlotSet own = part.shares[share] & slots; !own.empty()) load_share(part, own);
+    });
     ++progress.shards_done;
   };
   progress.shards_done = 0;

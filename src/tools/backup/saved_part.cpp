@@ -1,5 +1,6 @@
 #include "tools/backup/saved_part.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/entry.h"
@@ -43,6 +44,22 @@ std::optional<Slot> SavedPart::unlisted_slot() const {
     if (!slots().contains(slot)) return slot;
   }
   return std::nullopt;
+}
+
+std::vector<SlotSet> SavedPart::split(const SlotSet& slots, std::size_t most) const {
+  constexpr std::uint64_t kBytesWorthAThread = 4 << 20;
+  std::vector<Slot> used;
+  for (const auto& [slot, block] : last_blocks_) {
+    if (slots.contains(slot)) used.push_back(slot);
+  }
+  const std::size_t count = std::min({most, used.size(), stored_.bytes / kBytesWorthAThread});
+  std::vector<SlotSet> runs{slots};
+  for (std::size_t run = 1; run < count; ++run) {
+    const SlotSet rest = slots & SlotSet(used[run * used.size() / count], kSlotCount - 1);
+    runs.back() = runs.back() - rest;
+    runs.push_back(rest);
+  }
+  return runs;
 }
 
 void SavedPart::apply(Keyspace& scratch, std::string_view entries, const std::vector<bool>& held) const {

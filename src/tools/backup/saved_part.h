@@ -23,6 +23,8 @@ class SavedPart {
   const SlotSet& slots() const { return stored_.slots; }  // As the manifest says.
   std::optional<Slot> unlisted_slot() const;              // One that has entries all the same.
 
+  // Cuts `slots` into at least one run and at most `most`, each with as many that have entries.
+  std::vector<SlotSet> split(const SlotSet& slots, std::size_t most) const;
   // Visits each of those slots that has entries. A slot stays in memory until its last entry, which is near
   // the end if the shard took writes meanwhile. Slots that do not fit into `memory` take another reading.
   Library replay(const SlotSet& slots, std::uint64_t memory, Visit visit) const;

@@ -30,7 +30,7 @@ struct Carried {
 // The flows begin a second apart, and the last five of ten seconds count.
 Carried carry(const SharedPath& path, const std::vector<Urgency>& urgencies) {
   struct Flow {
-    BulkPace pace{128 << 10};
+    BulkPace pace;
     Delivery delivery;
     Instant due;
     std::deque<std::pair<Instant, std::uint64_t>> acknowledgements;
@@ -107,7 +107,7 @@ TEST(BulkPace, DelayThatIsNoQueueDoesNotStarveAFlow) {
 }
 
 TEST(BulkPace, CostlyStepsLeaveTheThreadToOtherWork) {
-  BulkPace pace(128 << 10);
+  BulkPace pace;
   Delivery delivery{Instant() + 1s};
   const auto step = [&](std::size_t bytes) {
     delivery = {delivery.at + 500us, delivery.sent + bytes, delivery.sent + bytes};
