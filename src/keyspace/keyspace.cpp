@@ -52,9 +52,8 @@ Keyspace::Keyspace(std::uint64_t seed) : random_(seed) {}
 Keyspace::~Keyspace() = default;
 
 bool Keyspace::free_in_pace() {
-  constexpr std::size_t kStepsForALoad = 32;
   store_.free_in_pace();
-  return lanes_ ? store_.free_step(kStepsForALoad * kFreeStep) : free_step();
+  return free_step();
 }
 
 std::string_view Keyspace::close_entries() {
@@ -251,8 +250,7 @@ void Keyspace::begin_load(std::uint64_t stored_bytes) {
     lanes_ = std::make_unique<Lanes>(store_, Lanes::Options{.look_ahead = stored_bytes / 8});
 }
 
-// The data that a load replaces gives no memory back until nearly all of it is freed, so that goes first.
-bool Keyspace::load_has_room() { return !lanes_ || (lanes_->has_room() && !store_.has_garbage()); }
+bool Keyspace::load_has_room() { return !lanes_ || lanes_->has_room(); }
 
 bool Keyspace::await_load_room() { return !lanes_ || lanes_->await_room(); }
 
@@ -271,6 +269,15 @@ void Keyspace::clear() {
   store_.sessions().clear();
   store_.ledger().clear();
   holds_ = Holds();
+}
+
+bool Keyspace::free_cleared() {
+  constexpr std::size_t kItems = 8192, kChunks = 8;
+  if (store_.free_step(kItems)) return true;
+  std::size_t released = 0;
+  for (std::size_t chunk = heap.chunk_count(); chunk-- > 0 && released < kChunks;)
+    released += heap.release(chunk) ? 1 : 0;
+  return released == kChunks;
 }
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {

@@ -169,6 +169,7 @@ class Keyspace final : public replication::Dataset {
   bool await_load() override;
   bool end_load() override;
   void clear() override;
+  bool free_cleared() override;
   std::unique_ptr<replication::SnapshotCursor> interleaved_snapshot() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;

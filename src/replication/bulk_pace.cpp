@@ -100,8 +100,8 @@ bool BulkPace::note_delivered(const Delivery& delivery) {
 
 // A slow flow bears more than a fast one, which evens out the flows that share a queue.
 Duration BulkPace::bearable_delay(const Manners& manners) const {
-  const auto calm = std::chrono::duration_cast<Duration>(calm_delay_);
-  return calm + std::max(manners.queue, calm / 2) + time_for(kSmallestStep);
+  const Micros beyond_calm = std::max<Micros>(manners.queue, spread_ * calm_delay_);
+  return std::chrono::duration_cast<Duration>(calm_delay_ + beyond_calm) + time_for(kSmallestStep);
 }
 
 void BulkPace::grow(Instant now) {

@@ -252,7 +252,6 @@ void Copy::discard(CopyId id, bool free_disk) {
 
 void Copy::begin_rebuild(CopyId id, ShardId shard, const History& history, Offset from) {
   discard(id, false);
-  stream_.dataset.begin_load(0);
   ++counters_.rebuilds;
   stream_.backlog.restart(from);
   stream_.applied = logged_ = from;

@@ -84,6 +84,8 @@ class Dataset {
 
   // Forgets everything, the library slot included, without a long pause.
   virtual void clear() = 0;
+  // Takes a short step in giving back the memory of what was cleared. False once none is left.
+  virtual bool free_cleared() { return false; }
   // A cursor over `slots` and the library slot.
   virtual std::unique_ptr<SnapshotCursor> snapshot(const SlotSet& slots) = 0;
   // A cursor over everything, which takes several slots by turns, so that all the threads of a load have

@@ -28,7 +28,7 @@ bool PieceReceiver::ask_for_dirty_keys() {
 bool PieceReceiver::take(const wire::Piece& piece) {
   const Copy& copy = context_->copy;
   if (!copy.partial() || (copy.dirty_keys() != nullptr && !asked_)) return false;
-  if (waiting() && queue_.back().last) return false;
+  if (!queue_.empty() && queue_.back().last) return false;
   ++frames_;
   piece_ += piece.bytes;
   if (piece.ends != wire::Piece::Ends::kNothing)
@@ -41,6 +41,11 @@ bool PieceReceiver::add_next(bool output_is_queued) {
   gave_way_ = output_is_queued && !gave_way_;
   if (gave_way_) return true;
   Copy& copy = context_->copy;
+  if (freeing_) {
+    freeing_ = copy.stream().dataset.free_cleared();
+    if (!freeing_) copy.stream().dataset.begin_load(0);
+    return true;
+  }
   const Queued piece = std::move(queue_.front());
   queue_.pop_front();
   if (piece.stamp < copy.end()) QUORATE_PROBE("stream_overtook_a_piece");

@@ -12,10 +12,14 @@ namespace quorate::replication {
 
 class PieceReceiver {
  public:
-  PieceReceiver(Context& context, LinkId link) : context_(&context), link_(link) {}
+  // The copy has begun its rebuild or its repair, if it needs one.
+  PieceReceiver(Context& context, LinkId link)
+      : context_(&context),
+        link_(link),
+        freeing_(context.copy.partial() && context.copy.dirty_keys() == nullptr) {}
 
   // Until this ends, nothing else may apply the stream, which must stop at each piece's stamp.
-  bool waiting() const { return !queue_.empty(); }
+  bool waiting() const { return freeing_ || !queue_.empty(); }
 
   // Each is false if the link must be closed.
   bool take(const wire::Piece& piece);
@@ -39,6 +43,8 @@ class PieceReceiver {
 
   Context* context_;
   LinkId link_;
+  // Old data gives no memory back until nearly all of it is freed, so a rebuild begins with that.
+  bool freeing_;
   std::string piece_;
   std::deque<Queued> queue_;
   std::uint64_t frames_ = 0;

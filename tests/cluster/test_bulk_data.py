@@ -8,6 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 MB = 1 << 20
 
 
@@ -52,6 +54,7 @@ def test_a_slow_backup_ends_beside_heavy_writes_and_holds_up_no_read(make_cluste
     assert max(reads) < 1.5
 
 
+@pytest.mark.slow
 def test_a_full_copy_frees_the_data_that_it_replaces_first(make_cluster):
     cluster = make_cluster(shards=1, backlog_memory="16mb", compact_after="1mb")
     primary, replica, _ = cluster.copies()

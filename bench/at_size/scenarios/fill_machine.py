@@ -10,7 +10,7 @@ from ..shard import LargeShard, until
 
 def fill(shard: LargeShard, number: int, gigabytes: float) -> None:
     cluster = shard.cluster
-    first = int(cluster.shard(number)["slots"].split("-")[0])
+    first = cluster.shard(number)["slots"][0][0]
     options = DATA | {"first_slot": first, "last_slot": first + 90, "gigabytes": gigabytes}
     generator = Bench(
         [cluster.address],

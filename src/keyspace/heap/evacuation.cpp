@@ -37,6 +37,7 @@ void Evacuation::consider(std::size_t index) {
     if (fits_in_gaps && chunk.leaving) ++idle_slabs_;  // It needs no new slab after all.
     if (fits_in_gaps || chunk.leaving) choose(slab);
   }
+  chunk.in_evacuation = chunks_.contains(chunk.header);
 }
 
 void Evacuation::choose(Heap::Slab& slab) {
@@ -50,7 +51,8 @@ void Evacuation::choose(Heap::Slab& slab) {
 bool Evacuation::finish() {
   if (chunks_.empty()) return true;
   Heap::Header& header = *chunks_.extract(chunks_.begin()).value();
-  Heap::chunks_[header.chunk].leaving = false;
+  Heap::Chunk& chunk = Heap::chunks_[header.chunk];
+  chunk.leaving = chunk.in_evacuation = false;
   for (Heap::Slab& slab : header.slabs) {
     if (!std::exchange(slab.leaving, false)) continue;
     slab.stuck_in = campaign_;

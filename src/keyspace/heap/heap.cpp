@@ -64,7 +64,7 @@ Heap::Chunk& Heap::chunk_with_room() {
 
 bool Heap::release(std::size_t index) {
   Chunk& chunk = chunks_[index];
-  const bool empty = chunk.header != nullptr && chunk.unused == kAllSlabs;
+  const bool empty = chunk.header != nullptr && chunk.unused == kAllSlabs && !chunk.in_evacuation;
   const bool many = idle_slabs_ > kSlabsPerChunk + used_slabs_ / kSlabsPerIdleSlab;
   if (!empty && !(many && chunk.idle != 0)) return false;
 

@@ -117,6 +117,7 @@ class Heap {
     std::uint32_t unused = kAllSlabs;
     std::uint32_t idle = 0;  // Unused, and resident.
     bool leaving = false;
+    bool in_evacuation = false;  // Which holds on to its header.
   };
 
   struct Class {
