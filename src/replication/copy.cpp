@@ -86,7 +86,16 @@ void Copy::publish_snapshot(bool contested) {
 
 void Copy::load(Instant now) {
   std::optional<Loader::Result> loaded = loader_->step();
+  if (!loaded && loader_->must_start_again()) {
+    QUORATE_PROBE("skim_given_up");
+    may_skim_ = false;
+    stream_.clear({});
+    log_index_.clear();
+    disk_.rewind();
+    loader_.emplace(options_, stream_, disk_, log_index_);
+  }
   if (!loaded) return;
+  may_skim_ = false;
   loader_.reset();
   compaction_.loaded(now);
   in_snapshot_ = stream_.applied;
@@ -95,6 +104,10 @@ void Copy::load(Instant now) {
   loaded_ = std::move(loaded->files);
   logged_ = end();
   logged_commit_ = stream_.commit;
+  if (loaded->skimmed) {
+    QUORATE_PROBE("load_skimmed");
+    discard(id(), false);
+  }
   if (loaded->damaged) {
     whole_ = false;
     unloadable_ = true;
@@ -151,6 +164,12 @@ std::optional<Holding> Copy::shelved() const {
 std::uint64_t Copy::longest_replay(bool urgent) const {
   return std::max<std::uint64_t>(stream_.dataset.snapshot_bytes(),
                                  options_.compact_after_bytes * (urgent ? 1 : 8));
+}
+
+Offset Copy::reach() const {
+  const auto back = [&](std::uint64_t bytes) { return Offset(end().value - std::min(end().value, bytes)); };
+  return std::min(std::max(stream_.backlog.start(), back(options_.backlog_bytes)),
+                  std::max(log_index_.start().value_or(end()), back(longest_replay(needs_a_copy_))));
 }
 
 void Copy::tend_old_log() {

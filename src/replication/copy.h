@@ -41,6 +41,11 @@ class Copy {
   bool loading() const { return loader_ || began_ || reread_after_; }
   // Loading has read all, and waits only for a log that cannot be written.
   bool stuck_loading() const { return began_ && began_failed_; }
+  bool loads_much() const { return loader_ && may_skim_ && loader_->has_much_to_read(); }
+  // As Loader::set_reach.
+  void set_reach(const wire::Reach& reach) {
+    if (loads_much()) loader_->set_reach(reach);
+  }
   bool rereading() const { return bool(reread_after_); }
   // What a restart would find on its disk, while its memory holds nothing or only part of something else.
   std::optional<Holding> shelved() const;
@@ -135,6 +140,8 @@ class Copy {
   bool in_log(Offset offset) const {
     return offset.value > 0 && log_index_.find(offset) && end() - offset < longest_replay(needs_a_copy_);
   }
+  // The earliest place for which either holds.
+  Offset reach() const;
   LogIndex& log_index() { return log_index_; }
   // How much of the stream a finished flush has synced.
   Offset synced();
@@ -171,6 +178,7 @@ class Copy {
   log::Identity identity_;
   LogIndex log_index_;
   std::optional<Loader> loader_;
+  bool may_skim_ = true;
   LogMark began_;  // Set while the Began record is not synced.
   bool began_failed_ = false;
   std::optional<Holding> on_disk_;  // Since a discard, until a snapshot replaces it.

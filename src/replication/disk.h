@@ -65,6 +65,8 @@ class Disk {
   virtual void mark_record() = 0;
   // Where the record that it gave last ends, and the next begins.
   virtual LogMark loaded_mark() const = 0;
+  // Roughly how much log has yet to be loaded, and rather too much than too little.
+  virtual std::uint64_t unloaded_log_bytes() const = 0;
   // Whether the snapshot has turned out to be damaged or missing.
   virtual bool snapshot_damaged() const = 0;
   // The first call opens the log for appending.

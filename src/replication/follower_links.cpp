@@ -42,7 +42,7 @@ FollowerLinks::Greeting FollowerLinks::greet(LinkId link, const wire::Hello& hel
   }
   if (rebuild && !hello.next_copy) {
     wire::send(context_.host, link, wire::NeedsRebuild{stream.history, stream.end()});
-    told_to_wait_.emplace_back(link, now + context_.timing().link_patience);
+    close_later(link, now);
     return Greeting::kToldToWait;
   }
   const CopyId copy = rebuild ? hello.next_copy : repair ? hello.repaired_copy : hello.copy;

@@ -34,6 +34,10 @@ class FollowerLinks {
   // Forgets a link that has closed.
   void forget(LinkId link);
   void close_all();
+  // For a link that has had its only answer.
+  void close_later(LinkId link, Instant now) {
+    told_to_wait_.emplace_back(link, now + context_.timing().link_patience);
+  }
   // Closes those that were told to wait, and have not hung up.
   void close_lingering(Instant now);
 

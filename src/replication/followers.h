@@ -33,6 +33,11 @@ class Followers {
   void drop_all(Instant now) {
     while (!links_.all().empty()) drop(links_.all().back().downstream.link(), now);
   }
+  void close_later(LinkId link, Instant now) { links_.close_later(link, now); }
+  bool counts_on(const NodeId& node) const {
+    return std::ranges::any_of(wait_set_.entries(),
+                               [&](const auto& entry) { return entry.member.node == node; });
+  }
   void close_links() {
     links_.close_all();
     logger_.close();

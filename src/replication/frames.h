@@ -157,9 +157,28 @@ struct Sealed {
   bool valid() const { return start <= end && proof <= TailProof::kComplete; }
 };
 
+// ---- Scouting: a node that is reading its disk connects and asks ----
+
+struct AskReach {
+  Epoch epoch;  // Only a primary with this very record answers.
+  NodeId node;
+
+  QUORATE_FIELDS(epoch, node)
+};
+
+// The primary's stream. It has no use for the asker's copy if that ends before `from`.
+struct Reach {
+  History history;
+  Offset end;
+  Offset from;
+
+  QUORATE_FIELDS(history, end, from)
+};
+
 // The order is the wire format: add at the end. A reader skips the kinds that it does not know.
 using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt, Wanted,
-                           LoggerHello, Seal, Sealed>;
+                           LoggerHello, Seal, Sealed,
+                           AskReach, Reach>;
 
 // Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
 // which has its round, so that nobody has to gather it first.

@@ -11,11 +11,13 @@ namespace {
 // Each restart that neither follows nor leads adds a log proof. A record can name only the oldest, or one
 // that marked its log for a claim. Those are all kept, and of the others the latest few.
 constexpr std::size_t kMaxLogProofs = 16;
+constexpr std::size_t kStepsWorthSaving = 32;
 
 }  // namespace
 
 Loader::Loader(const Options& options, Stream& stream, Disk& disk, LogIndex& index)
     : stream_(stream), disk_(disk), index_(index), step_bytes_(4 * options.frame_bytes), tail_(options) {
+  much_to_read_ = disk_.snapshot_bytes() + disk_.unloaded_log_bytes() > kStepsWorthSaving * step_bytes_;
   read_start();
   stream_.dataset.begin_load(disk_.snapshot_bytes());
 }
@@ -38,13 +40,27 @@ void Loader::read_start() {
   if (!fetch_piece()) progress_ = Progress::kDamaged;
 }
 
+// R4. Data whose committed writes the primary may lack is loaded, so that it can be set aside.
+bool Loader::may_skim() const {
+  if (progress_ == Progress::kDamaged || tail_.now.id) return false;
+  if (progress_ == Progress::kMore) return stream_.end() + disk_.unloaded_log_bytes() < reach_.from;
+  const bool covered = stream_.history.latest() <= reach_.history.latest() &&
+                       reach_.history.shared(reach_.end, stream_.history, stream_.end()) >= stream_.applied;
+  return skimming_ && stream_.end() < reach_.from && (covered || QUORATE_BROKEN("R4_skim"));
+}
+
 std::optional<Loader::Result> Loader::step() {
+  if (!skimming_ && may_skim()) {
+    skimming_ = true;
+    stream_.dataset.clear();
+    stamp_.reset();
+  }
   const std::uint64_t work = stream_.dataset.hidden_work();
   if (progress_ == Progress::kMore && !stream_.dataset.await_load_room()) return std::nullopt;
   for (std::size_t bytes = 0;
        progress_ == Progress::kMore && bytes + stream_.dataset.hidden_work() - work < step_bytes_;)
     progress_ = advance(bytes);
-  if (progress_ != Progress::kMore && stream_.dataset.await_load())
+  if (progress_ != Progress::kMore && !must_start_again() && stream_.dataset.await_load())
     return finish(stream_.dataset.end_load() ? progress_ : Progress::kDamaged);
   stream_.trim(stream_.end());
   return std::nullopt;
@@ -53,6 +69,7 @@ std::optional<Loader::Result> Loader::step() {
 Loader::Progress Loader::advance(std::size_t& bytes) {
   if (disk_.snapshot_damaged()) return Progress::kDamaged;
   const Offset settled = std::max(stream_.commit, in_snapshot_);
+  if (skimming_) stream_.applied = std::clamp(settled, stream_.applied, stream_.end());
   if (!stream_.apply_through(std::min(settled, stamp_.value_or(settled)))) return Progress::kDamaged;
   if (stamp_ && *stamp_ == stream_.applied) {
     bytes += piece_.size() + 1;
@@ -135,6 +152,7 @@ Loader::Result Loader::finish(Progress progress) {
     index_.clear();
     return {.damaged = true, .files = loaded};
   }
+  if (skimming_) return {.skimmed = true, .files = loaded};
   tail_.finish_loading(loaded);
   if (discarded_) {
     QUORATE_PROBE("load_before_unfinished_rebuild");

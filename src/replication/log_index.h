@@ -32,6 +32,9 @@ class LogIndex {
   std::vector<Span> spans() const { return {spans_.begin(), spans_.end()}; }
   void restore(const std::vector<Span>& spans);
 
+  std::optional<Offset> start() const {
+    return spans_.empty() ? std::nullopt : std::optional(spans_.front().from);
+  }
   // The span that holds that byte of the stream, if any does.
   std::optional<Span> find(Offset offset) const;
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/testing.h"
+#include "replication/scout.h"
 
 namespace quorate::replication {
 namespace {
@@ -112,7 +113,13 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
                         [&](const wire::LoggerHello& hello) {
                           return !has_lost_the_voters(now) && followers_.greet(link, hello, now);
                         },
-                        [&](const wire::Offer& offer) { return accept(link, offer); },
+                        [&](const wire::AskReach& ask) {
+            if (ask.epoch != context_.view->epoch) return false;
+            wire::send(context_.host, link, Scout::answer(context_, followers_.counts_on(ask.node)));
+            followers_.close_later(link, now);
+            return true;
+          },
+          [&](const wire::Offer& offer) { return accept(link, offer); },
                         [&](const wire::MoveChunk& chunk) {
                           return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
                         },

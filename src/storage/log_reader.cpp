@@ -32,6 +32,7 @@ LogReader::LogReader(FileSystem& files, SharedMemory& memory, std::uint64_t star
   }
   for (const Segment& segment : live_) BlockReader(files, segment.name(), segment.ring.value).next();
   if (!live_.empty() && !start_is_missing()) {
+    files_bound_ = live_.back().start + BlockReader(files, live_.back().name(), 0).size();
     open_segment(0);
     return;
   }

@@ -38,6 +38,8 @@ class LogReader {
   // The next record, valid until the next call.
   std::optional<std::string_view> next();
   std::uint64_t position() const { return position_; }  // Of the next record.
+  // At most, in the files.
+  std::uint64_t bytes_left() const { return files_bound_ - std::min(files_bound_, position_); }
   void mark_record() { marked_position_ = last_position_; }
 
   // These hold once next() has returned nothing.
@@ -66,6 +68,7 @@ class LogReader {
   const std::uint64_t start_;
   std::uint64_t last_number_ = 0;
   std::vector<Segment> live_;
+  std::uint64_t files_bound_ = 0;
   replication::Disk::OldLog old_log_{replication::LogMark(start_)};
   std::set<RingId> earlier_rings_;
 

@@ -31,6 +31,7 @@ class Store::Parts final : public replication::Disk {
   std::optional<std::string_view> load_record() override { return log_reader_->next(); }
   void mark_record() override { log_reader_->mark_record(); }
   LogMark loaded_mark() const override { return LogMark(log_reader_->position()); }
+  std::uint64_t unloaded_log_bytes() const override { return log_reader_->bytes_left(); }
   bool snapshot_damaged() const override {
     return snapshot_reader_->damaged() || (!snapshot_reader_->exists() && log_reader_->start_is_missing());
   }

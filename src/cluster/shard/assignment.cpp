@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/overloaded.h"
 #include "base/testing.h"
 #include "cluster/state/dead_shards.h"
@@ -10,6 +12,20 @@
 #include "cluster/state/tails.h"
 
 namespace quorate::cluster {
+namespace {
+
+bool wants_no_copy(const Map& map, const Record& record) {
+  std::set<std::string_view> racks, hosts;
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* node = map.node(member.node);
+    if (!node || map.gone(member) || !node->staying() || node->reassigned) continue;
+    racks.insert(node->rack.empty() ? node->host : node->rack);
+    hosts.insert(node->host);
+  }
+  return std::min(racks.size(), hosts.size()) >= map.copies();
+}
+
+}  // namespace
 
 void Assignment::on_status(const replication::Status& status) {
   using Phase = replication::Status::Phase;
@@ -205,9 +221,14 @@ void Assignment::order_new_copy() {
   if (std::exchange(ended_, status_->copy) != status_->copy) orders_.add(replication::StartAnew{ended_});
 }
 
-void Assignment::order_revived() {
+// Of the shard whose data is in memory, or shelved.
+const Record* Assignment::held_record() const {
   const std::optional<ShardId> shard = status_->holding.shard ? status_->holding.shard : status_->shard;
-  const Record* held = shard ? map_.record(*shard) : nullptr;
+  return shard ? map_.record(*shard) : nullptr;
+}
+
+void Assignment::order_revived() {
+  const Record* held = held_record();
   if (!held || held->revivals.empty() || held->led_by(status_->copy)) return;
   replication::Revived revived{held->shard(), held->revivals};
   if (std::exchange(revived_, revived) != revived) orders_.add(std::move(revived));
@@ -229,6 +250,7 @@ void Assignment::order_view(const Record& record) {
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
   if (holds_last_data() && status_->holding.shard != view.shard) view.may_rebuild = false;
   view.encrypts_ring = map_.level() >= kThirdProtocolLevel;
+  view.wants_no_copy = wants_no_copy(map_, record);
   view.contested = !record.eligible.empty();
   if (view.contested)
     view.min_copies = std::max(view.min_copies, 2U);  // Also if the minimum has since fallen.
@@ -258,7 +280,7 @@ void Assignment::order_view(const Record& record) {
 void Assignment::order_unassign() {
   // Old data is kept, to shorten a catch-up or to serve in a recovery, until its shard plainly does without
   // it.
-  const Record* held = status_->shard ? map_.record(*status_->shard) : nullptr;
+  const Record* held = held_record();
   const bool needless = held && wanted_shard_ != held->shard() && bound_ != held->shard() &&
                         (held->retired() || map_.live_copies(*held) >= map_.copies());
   const bool discard = needless || must_empty();

@@ -71,6 +71,7 @@ class Assignment {
   using State = std::variant<Spare, Joining, Recorded, Quitting>;
 
   bool holds_other_data() const { return status_->shard && status_->shard != map_.home; }
+  const Record* held_record() const;
   const Record* naming_record() const;
   bool holds_last_data() const;  // Of a dead shard.
   bool must_empty() const;

@@ -1,4 +1,5 @@
 // Copies that come back behind, and the disk space that a copy takes.
+#include "sim/hooks.h"
 #include "sim/stories/repairs.h"
 
 namespace quorate::sim {
@@ -98,6 +99,29 @@ STORY(CatchUp, APrimaryReadsTheLogOfItsEarlierRuns) {
   story.run_for(5s);
   story.heal();
   EXPECT_EQ(counters(story, away).rebuilds, 0);
+}
+
+STORY(CatchUp, ASkimEndsInALoadIfTheShardLosesACopyMeanwhile) {
+  for (const bool loses_a_copy : {false, true}) {
+    Story story(with_slow_loads({.shards = 1, .spares = 1, .racks = 4}));
+    story.run_for(30s);
+    const NodeNumber away = story.copies(0)[1];
+    story.kill(away);
+    story.run_for(40s);
+    ASSERT_EQ(story.copies(0).size(), 3);
+    const auto before = probes();
+    story.start(away);
+    story.run_for(300ms);
+    ASSERT_EQ(story.process(away)->data().replica().stats().status.phase,
+              replication::Status::Phase::kLoading);
+    if (loses_a_copy) story.kill(story.candidate(0));
+    story.run_for(20s);
+    EXPECT_EQ(probes()["load_skimmed"] - before.at("load_skimmed"), loses_a_copy ? 0 : 1);
+    EXPECT_EQ(probes()["skim_given_up"] - before.at("skim_given_up"), loses_a_copy ? 1 : 0);
+    EXPECT_EQ(std::ranges::count(story.copies(0), away), loses_a_copy ? 1 : 0);
+    EXPECT_EQ(counters(story, away).rebuilds, 0);
+    story.heal();
+  }
 }
 
 STORY(CatchUp, CopiesCompactOneAtATime) {

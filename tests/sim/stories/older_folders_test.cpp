@@ -93,8 +93,9 @@ void the_voters_forget_that_a_stopped_replica_was_dropped(bool power_fails) {
 }
 
 // No older folder knows of the spare's part, so the shard goes back. The spare must keep what it has.
-void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away) {
-  Story story({.shards = 1, .spares = 1});
+void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away, bool loads_slowly) {
+  const Plan plan{.shards = 1, .spares = 1};
+  Story story(loads_slowly ? with_slow_loads(plan) : plan);
   const Nodes older = story.copies(0);
   const NodeNumber spare = story.all_but(older).front();
   stop_cleanly(story);
@@ -113,6 +114,7 @@ void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away) {
     start_nodes(story, older);
     story.run_for(5s);
   }
+  if (loads_slowly) story.run_for(60s);  // So that their stream is by far the longer one.
   const auto no_links = story.network.impair({spare}, sent_away ? older : Nodes(), {kLinkPackets});
   story.start(spare);
   story.run_for(30s);

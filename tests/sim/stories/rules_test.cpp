@@ -576,6 +576,8 @@ const std::map<std::string, Telling> kStories{
     {"R5_live", {a_rack_that_was_cut_off_meets_two_older_voters, kForked}},
     {"R4_set_aside",
      {[] { a_spare_outlives_the_older_folders_of_its_shard(false); }, "committed data is overwritten"}},
+    {"R4_skim",
+     {[] { a_spare_outlives_the_older_folders_of_its_shard(false, true); }, "committed data is overwritten"}},
     {"R4_greet_first",
      {[] { a_spare_outlives_the_older_folders_of_its_shard(true); }, "committed data is overwritten"}},
 
@@ -631,7 +633,7 @@ const std::map<std::string, Telling> kStories{
     {"S14_mark", {the_last_copy_comes_back_from_before_its_mark, kLostWrite}}};
 
 // These stories begin once older folders have been believed, and copies of files never are.
-const std::set<std::string> kNeedOlderDataServed{"R3_outsiders", "R3_slots", "R4_set_aside",
+const std::set<std::string> kNeedOlderDataServed{"R3_outsiders", "R3_slots", "R4_set_aside", "R4_skim",
                                                  "R4_greet_first"};
 
 std::optional<Violation> ending_of(void (*story)()) {

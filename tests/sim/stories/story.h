@@ -17,6 +17,15 @@ inline Plan with_memory_acks(Plan plan) {
   return plan;
 }
 
+// After some seconds of writes, a load takes long enough for a primary to be asked about it.
+inline Plan with_slow_loads(Plan plan) {
+  plan.replication.frame_bytes = 64;
+  plan.storage.segment_bytes = 3000;
+  plan.command_gap = 5ms;
+  plan.thread_lag = 4ms;
+  return plan;
+}
+
 // For a story of OpenBugs. A change of timing may let it pass.
 inline void expect_failure(bool right, std::string_view outcome) {
   fmt::print("{}: {}\n", right ? "passes" : "fails as expected", outcome);

@@ -27,6 +27,7 @@ class MockDisk : public Disk {
   MOCK_METHOD(std::optional<std::string_view>, load_record, (), (override));
   MOCK_METHOD(void, mark_record, (), (override));
   MOCK_METHOD(LogMark, loaded_mark, (), (const, override));
+  MOCK_METHOD(std::uint64_t, unloaded_log_bytes, (), (const, override));
   MOCK_METHOD(bool, snapshot_damaged, (), (const, override));
   MOCK_METHOD(Loaded, finish_loading, (Ending), (override));
   MOCK_METHOD(void, rewind, (), (override));
