@@ -81,7 +81,7 @@ struct View {
   std::optional<Member> logger;      // It syncs every write, in place of a second copy (L1).
   std::optional<Offset> anchor;      // While the shard may have a logger: where its tail must begin (L2).
   std::optional<TailSource> splice;  // While the shard has no live copy: a tail for this copy to append (L4).
-  bool wants_no_copy = false;  // It has them all, well placed, and none is about to leave.
+  bool wants_no_copy = false;        // It has them all, well placed, and none is about to leave.
 
   bool lacks_full_copies() const { return in_sync.size() < min_copies; }
   bool takes_writes() const { return !lacks_full_copies() || logger; }

@@ -177,8 +177,7 @@ struct Reach {
 
 // The order is the wire format: add at the end. A reader skips the kinds that it does not know.
 using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt, Wanted,
-                           LoggerHello, Seal, Sealed,
-                           AskReach, Reach>;
+                           LoggerHello, Seal, Sealed, AskReach, Reach>;
 
 // Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
 // which has its round, so that nobody has to gather it first.

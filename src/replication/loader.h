@@ -18,7 +18,7 @@ class Loader {
     // It stopped at a Discarded, and a later load would reach a Resumed at the log's end.
     bool resumable = false;
     bool needs_resumed = false;  // It stopped at a Discarded, and the log goes on after the later records.
-    bool skimmed = false;  // The stream says what the files hold, but the dataset is empty.
+    bool skimmed = false;        // The stream says what the files hold, but the dataset is empty.
     Disk::Loaded files;
     std::optional<TailState> tail;  // Unless it is damaged.
   };

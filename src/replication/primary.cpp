@@ -103,32 +103,32 @@ std::shared_ptr<Export> Primary::begin_export(const SlotSet& slots) {
 }
 
 bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
-  return std::visit(Overloaded{
-                        [&](const wire::Ack& ack) { return followers_.receive(link, ack, now); },
-                        [&](const wire::Wanted& wanted) { return followers_.receive(link, wanted); },
-                        [&](const wire::Hello& hello) {
-                          return hello.tenure == tenure_ && !has_lost_the_voters(now) &&
-                                 followers_.greet(link, hello, now);
-                        },
-                        [&](const wire::LoggerHello& hello) {
-                          return !has_lost_the_voters(now) && followers_.greet(link, hello, now);
-                        },
-                        [&](const wire::AskReach& ask) {
+  return std::visit(
+      Overloaded{
+          [&](const wire::Ack& ack) { return followers_.receive(link, ack, now); },
+          [&](const wire::Wanted& wanted) { return followers_.receive(link, wanted); },
+          [&](const wire::Hello& hello) {
+            return hello.tenure == tenure_ && !has_lost_the_voters(now) && followers_.greet(link, hello, now);
+          },
+          [&](const wire::LoggerHello& hello) {
+            return !has_lost_the_voters(now) && followers_.greet(link, hello, now);
+          },
+          [&](const wire::AskReach& ask) {
             if (ask.epoch != context_.view->epoch) return false;
             wire::send(context_.host, link, Scout::answer(context_, followers_.counts_on(ask.node)));
             followers_.close_later(link, now);
             return true;
           },
           [&](const wire::Offer& offer) { return accept(link, offer); },
-                        [&](const wire::MoveChunk& chunk) {
-                          return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
-                        },
-                        [&](const wire::Receipt& receipt) {
-                          return outbound_ && outbound_->link() == link && outbound_->receive(receipt, now);
-                        },
-                        [](const auto&) { return false; },
-                    },
-                    frame);
+          [&](const wire::MoveChunk& chunk) {
+            return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
+          },
+          [&](const wire::Receipt& receipt) {
+            return outbound_ && outbound_->link() == link && outbound_->receive(receipt, now);
+          },
+          [](const auto&) { return false; },
+      },
+      frame);
 }
 
 bool Primary::accept(LinkId link, const wire::Offer& offer) {

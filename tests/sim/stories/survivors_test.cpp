@@ -48,7 +48,8 @@ void leave_behind(Story& story, NodeNumber node) {
   story.kill(node);
   story.run_for(1s);
   const Slot unread = story.key_of(0) + 1;
-  for (int write = 0; write < 100; ++write)
+  const std::size_t writes = std::max<std::size_t>(100, 9 * story.plan.replication.compact_after_bytes / 400);
+  for (std::size_t write = 0; write < writes; ++write)
     ASSERT_EQ(story.clients.call(story.primary(0), {.slot = unread, .write = true, .padding = 400}),
               Outcome::kDone);
 }
