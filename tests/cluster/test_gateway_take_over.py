@@ -92,7 +92,7 @@ def test_clients_that_cannot_move_yet_are_served_by_the_old_gateway(cluster):
 
 
 def test_a_script_that_has_just_run_at_the_old_gateway_is_known_to_the_new_one(cluster):
-    old, script = cluster.add_gateway(), "return redis.call('incr', KEYS[1])"
+    old, script = cluster.add_gateway(io="epoll"), "return redis.call('incr', KEYS[1])"
     with old.connect() as staying:
         assert staying.call("WATCH", "k") == "OK"
         new = old.start_successor(cluster)
