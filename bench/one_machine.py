@@ -72,12 +72,12 @@ def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Ben
 
 
 @contextlib.contextmanager
-def one_shard(ack_after: str) -> Iterator[Cluster]:
+def one_shard(ack_after: str, **settings: object) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as cleanup:
         cleanup.callback(remove_rings, folder)
         ports = cleanup.enter_context(contextlib.closing(Ports()))
         cluster = cleanup.enter_context(
-            contextlib.closing(Cluster(Path(folder, "c"), ports, {"ack_after": ack_after}))
+            contextlib.closing(Cluster(Path(folder, "c"), ports, {"ack_after": ack_after} | settings))
         )
         for rack in range(3):
             cluster.add_node(f"rack-{rack}", start=False)

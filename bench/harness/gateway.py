@@ -1,13 +1,12 @@
 """One `quorate gateway`."""
 
-import os
 import re
 import socket
 import ssl
 from typing import TYPE_CHECKING, Any
 
 from .process import Server, flags
-from .program import QUORATE, wait_until
+from .program import forced_io_threads, wait_until
 
 if TYPE_CHECKING:
     from .cluster import Cluster
@@ -28,10 +27,10 @@ class Gateway(Server):
 
     def start(self, wait: bool = True) -> None:
         settings = {"port": self.port, "join": ",".join(self.seeds)} | self.settings
-        # A test's load is too light to bring threads by itself.
-        if self.program == QUORATE and (threads := os.environ.get("GATEWAY_IO_THREADS")):
-            settings.setdefault("io_threads", threads)
-        self.spawn([*self.wrapper, self.program, "gateway", *flags(settings)], self.env)
+        self.spawn(
+            [*self.wrapper, self.program, "gateway", *flags(forced_io_threads(self.program) | settings)],
+            self.env,
+        )
 
         def ready() -> bool:
             assert self.running, f"the gateway stopped:\n{self.log()[-2000:]}"

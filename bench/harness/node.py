@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 
 from .connection import Error
 from .process import Server, flags
-from .program import QUORATE, wait_until
+from .program import QUORATE, forced_io_threads, wait_until
 
 if TYPE_CHECKING:
     from .cluster import Cluster
@@ -52,7 +52,7 @@ class Node(Server):
         settings = {"dir": self.dir, "port": self.port, "rack": self.rack, "host": self.rack}
         self.cluster.ring_folder.mkdir(exist_ok=True)
         settings["ring_folder"] = self.cluster.ring_folder
-        settings |= self.cluster.settings | self.settings
+        settings |= forced_io_threads(self.program) | self.cluster.settings | self.settings
         others = [node.address for node in self.cluster.nodes if node is not self]
         seeds = others[:3] if self.seeds is None else self.seeds
         self.spawn([*self.wrapper, *node_command(settings, seeds, self.program)], self.cluster.env | self.env)

@@ -39,3 +39,9 @@ def wait_until(condition: Callable[[], Any], what: object = "", timeout: float =
             last = error
         assert time.monotonic() < deadline, f"waited {timeout} s for {what or condition}; last saw {last!r}"
         time.sleep(0.02)
+
+
+def forced_io_threads(program: str) -> dict[str, object]:
+    """A test's load is too light to start I/O threads, so $IO_THREADS gives them to every node and gateway."""
+    count = os.environ.get("IO_THREADS")
+    return {"io_threads": count} if count and program == QUORATE else {}

@@ -118,6 +118,10 @@ std::size_t Stream::unread() const {
   return in_ring + (loan_ != nullptr ? loop_.threads_->unread(*this) : os::unread_bytes(fd()));
 }
 
+bool Stream::end_was_overtaken() const {
+  return loop_.threads_->lent() > 0 && os::peer_has_closed(fd(), 0ms);
+}
+
 void Stream::read_now() {
   char* const buffer = loop_.read_buffer_.get();
   const ssize_t size = ::recv(socket_.get(), buffer, bulk_ ? kBulkReadBytes : kReadBytes, 0);

@@ -61,6 +61,8 @@ class Stream : Watcher {
   void offer_backlog();
   void pause_reading(bool paused);
   bool input_ended() const { return input_ended_; }
+  // The peer has closed, and I/O threads may have let later input of other streams overtake that news.
+  bool end_was_overtaken() const;
 
   std::size_t buffer_bytes() const { return in_.capacity() + out_.capacity(); }
   // Makes the loop turn again after each write, for an owner that polls unsent().

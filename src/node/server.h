@@ -12,6 +12,7 @@
 #include "node/gateways.h"
 #include "node/health.h"
 #include "node/http/site.h"
+#include "node/io_tuner.h"
 #include "node/links/lapsed_links.h"
 #include "node/live/reloader.h"
 #include "node/memory_gauge.h"
@@ -117,6 +118,7 @@ class Server {
   os::ServiceManager service_manager_;
   std::optional<net::Listener> listener_;
   net::Listener stand_in_listener_;
+  IoTuner io_tuner_{loop_.threads(), settings_, stats_};
   http::Site site_{
       {settings_, folder_, executor_, service_, shutdown_, links_, agent_, [this] { return figures(); }}};
   Checkup checkup_{health_, bus_, settings_.dir, in_folder_};

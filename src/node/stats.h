@@ -51,6 +51,7 @@ struct Stats : serving::Stats {
   std::uint64_t clients_closed_for_memory = 0;
   // By user. It includes what gateways say that they have refused for this node.
   std::map<std::string, std::uint64_t, std::less<>> requests_shed;
+  std::uint64_t client_reads = 0;
   std::uint64_t client_bytes_in = 0;
   std::uint64_t client_bytes_out = 0;
   std::uint64_t link_bytes_in = 0;

@@ -61,6 +61,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
   std::size_t consumed = 0;
   if (client.state == State::kRunning) {
     read_clocks();
+    ++stats_.client_reads;
     service_.pacer.heard(now_ - std::exchange(client.active_at, now_));
     reading_ = &client;
     read_end_.reset();

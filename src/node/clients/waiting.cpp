@@ -223,6 +223,7 @@ void Dispatcher::run_woken() {
   while (commands::Session* session = executor_.next_woken()) {
     auto& client = static_cast<Connection&>(*session);
     if (client.ending()) clients_.end_session(client);
+    if (client.state == State::kBlocked && client.end_was_overtaken()) on_end_of_input(client);
     if (client.state != State::kBlocked) continue;
     if (reading_ == nullptr) read_clocks();
     run_blocked(client);

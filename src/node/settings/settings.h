@@ -70,6 +70,7 @@ struct Settings {
   bool tls_auth_clients = false;
 
   net::Io io{};
+  unsigned io_threads_choice = 0;  // 0 for auto, and otherwise one more than the count.
   os::LogLevel log_level{};
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;
@@ -97,6 +98,9 @@ struct Settings {
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.
   std::uint64_t largest_request() const {
     return std::min({max_request_size, client_memory / 2, std::uint64_t{1} << 30});
+  }
+  std::optional<unsigned> io_threads() const {
+    return io_threads_choice == 0 ? std::nullopt : std::optional(io_threads_choice - 1);
   }
 };
 

@@ -138,6 +138,9 @@ constexpr Setting kSettings[] = {
 
     {"io", Choice::of<&S::io>("auto|epoll|io_uring"), "auto",
      "How sockets are read and written: `epoll`, `io_uring`, or `auto` for io_uring where it is allowed."},
+    {"io-threads", Choice::of<&S::io_threads_choice>("auto|0|1|2|3|4|5|6|7|8"), "auto",
+     "Further threads that read and write clients' sockets, from 0 to 8. `auto` starts them while many "
+     "unpipelined clients saturate the node and processors are idle."},
     {"log-level", Choice::of<&S::log_level>("debug|info|warning|error"), "info",
      "The least that is logged: `debug`, `info`, `warning` or `error`.", kLive},
     {"slowlog-log-slower-than", Count{&S::slowlog_log_slower_than, 0, INT64_MAX}, "10000",
