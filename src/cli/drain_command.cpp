@@ -17,6 +17,7 @@ struct DrainArguments {
   std::string node;
   std::string host;
   std::string rack;
+  std::string zone;
   unsigned timeout_seconds = 600;
   bool undo = false;
 };
@@ -26,7 +27,8 @@ Json drain_request(const DrainArguments& options) {
   if (!options.node.empty()) request["node"] = options.node;
   if (!options.host.empty()) request["host"] = options.host;
   if (!options.rack.empty()) request["rack"] = options.rack;
-  if (request.size() > 1) throw std::invalid_argument("give only one of --node, --host and --rack");
+  if (!options.zone.empty()) request["zone"] = options.zone;
+  if (request.size() > 1) throw std::invalid_argument("give only one of --node, --host, --rack and --zone");
   return request;
 }
 
@@ -74,10 +76,12 @@ Action define_drain(Arguments& arguments) {
   options->target.declare(arguments);
   arguments.optional("--node", options->node, "The id or address of the node to drain");
   arguments.optional("--host", options->host, "Drain every node with this host label");
-  arguments.optional("--rack", options->rack, "Drain every node in this rack");
+  arguments.optional("--rack", options->rack,
+                     "Drain every node in this rack. In a zone, its name is ZONE/RACK");
+  arguments.optional("--zone", options->zone, "Drain every node in this zone");
   arguments.flag("--undo", options->undo, "Let them take work again. A restart does that too");
   arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait").within(1, 86400);
-  arguments.footer("Without --node, --host or --rack, it drains the node at the address.");
+  arguments.footer("Without --node, --host, --rack or --zone, it drains the node at the address.");
   return [options] { return drain(*options); };
 }
 
@@ -94,7 +98,8 @@ Action define_forget(Arguments& arguments) {
   };
 }
 
-const Subcommand kDrain("drain", "Move all work off a node, host or rack, with no errors", define_drain);
+const Subcommand kDrain("drain", "Move all work off a node, host, rack or zone, with no errors",
+                        define_drain);
 const Subcommand kForget("forget", "Remove a node that is gone for good", define_forget);
 
 }  // namespace

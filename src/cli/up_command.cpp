@@ -35,6 +35,7 @@ void check_same_shape(const Arguments& arguments, const LocalPlan& asked, const 
   };
   check("--shards", asked.shards, found.shards);
   check("--replicas", asked.replicas, found.replicas);
+  check("--zones", asked.zones, found.zones);
   check("--racks", asked.racks, found.racks);
   check("--spares", asked.spares, found.spares);
   check("--port", asked.port, found.port);
@@ -143,7 +144,9 @@ Action define_up(Arguments& arguments) {
   LocalPlan& plan = options->plan;
   arguments.optional("--shards", plan.shards, "Shards, each with one primary").within(1, 4096);
   arguments.optional("--replicas", plan.replicas, "Replicas of each primary").within(0, 8);
-  arguments.optional("--racks", plan.racks, "Racks to spread the nodes over; each stands for a host")
+  arguments.optional("--zones", plan.zones, "Zones to spread the nodes over, or 0 for none").within(0, 4096);
+  arguments
+      .optional("--racks", plan.racks, "Racks to spread the nodes over, in each zone; each stands for a host")
       .within(1, 4096);
   arguments.optional("--spares", plan.spares, "Further nodes that hold no shard yet").within(0, 4096);
   arguments.optional("--port", plan.port, "The first node's port. Its bus is 10000 higher").within(1, 55535);

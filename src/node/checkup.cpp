@@ -89,6 +89,7 @@ void Checkup::publish(const Figures& node) {
   const bool notable = drift > std::max(kNotableDrift, used / 4) ||
                        (settings.maxmemory != 0 && drift > settings.maxmemory / Vitals::kDataSteps);
   if (routing.nodes[routing.self].in_sync && notable) vitals.data_bytes = used;
+  vitals.primary_zone = settings.primary_zone.substr(0, Vitals::kMaxText);
   vitals.stand_in_port = settings.stand_in_port;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;

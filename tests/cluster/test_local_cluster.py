@@ -61,6 +61,15 @@ def test_up_serves_at_once_and_comes_back_after_down(home, port):
     assert all(int(client.get(f"trip:{number}")) == number for number in range(200))
 
 
+def test_up_spreads_each_shard_over_its_zones(home, port):
+    for options in ("--zones", 3, "--racks", 2, "--shards", 2, "--port", port), ():
+        quorate("up", "--dir", home, "--detach", *options)
+        status = json.loads(quorate("status", f"127.0.0.1:{port}", "--json").stdout)
+        assert len({node["rack"] for node in status["nodes"]}) == 6
+        assert len({(node["shard"], node["zone"]) for node in status["nodes"]}) == 6
+        quorate("down", "--dir", home)
+
+
 def test_down_stops_paused_nodes_and_those_restarted_by_hand(home, port):
     up_one_shard(home, port)
     first, second, _ = nodes(home)

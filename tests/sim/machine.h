@@ -33,6 +33,7 @@ struct Machine {
   std::optional<Address> further_seed;  // From an operator.
   unsigned host = 0;
   unsigned rack = 0;
+  std::string zone;
   ProtocolLevel highest_level = highest_protocol_level();  // Of the release that is installed.
 
   Folder folder;

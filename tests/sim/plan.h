@@ -51,6 +51,7 @@ struct Plan {
   unsigned replicas = 2;
   unsigned spares = 0;
   unsigned racks = 3;
+  unsigned zones = 0;  // The racks are dealt among them. Only stories set it.
   unsigned nodes_per_host = 1;
   ProtocolLevel level = highest_protocol_level();  // Of the release that every machine starts with.
   Folders folders = Folders::kCopies;

@@ -50,14 +50,15 @@ Process::Process(World& world, Machine& machine)
   cluster::Boot boot{.id = machine.folder.id,
                      .address = machine.address,
                      .host = fmt::format("h{}", machine.host),
-                     .rack = fmt::format("r{}", machine.rack),
+                     .rack = fmt::format("r{}", machine.rack / std::max(world.plan.zones, 1U)),
                      .seeds = world.seeds_of(machine.number),
                      .files = machine.folder.agent_files,
                      .seed = random(),
                      .unix_us = (world.plan.began + world.stage.now().time_since_epoch()).count(),
                      .new_id = machine.starts == 1,
                      .highest_level = machine.highest_level,
-                     .seal = machine.folder.seal};
+                     .seal = machine.folder.seal,
+                     .zone = machine.zone};
   boot.files.receipt = machine.receipt;
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
   data_ = std::make_unique<DataSide>(world, *this, store_->disk());

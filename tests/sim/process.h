@@ -101,6 +101,9 @@ class Process {
   void receive(const Address& from, std::string bytes);
   void refused(const Address& to);
   void request(std::string verb, std::string json, Answered answered);
+  void set_vitals(const cluster::Vitals& vitals) {
+    bus_thread_.post([this, vitals] { agent_->set_vitals(vitals, clock_.now()); });
+  }
 
   bool alive() const { return alive_; }
   bool stopping() const { return stopping_; }

@@ -34,6 +34,7 @@ World::World(const Plan& plan, Detail detail)
     Machine& machine = machines_[node];
     machine.number = node;
     machine.rack = plan.rack_of(node);
+    if (plan.zones != 0) machine.zone = fmt::format("z{}", machine.rack % plan.zones);
     machine.host = plan.host_of(node);
     machine.highest_level = plan.level;
     machine.sync_time = plan.sync_time;

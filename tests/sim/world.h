@@ -55,6 +55,7 @@ class World {
   void put_log_back(NodeNumber node);      // In place, and nothing else.
   void change_address(NodeNumber node);
   void add_seed(NodeNumber node, NodeNumber seed) { machines_[node].further_seed = machines_[seed].address; }
+  void set_zone(NodeNumber node, std::string zone) { machines_[node].zone = std::move(zone); }
   void install(NodeNumber node, ProtocolLevel level) { machines_[node].highest_level = level; }
   // Changes the node's setting.
   void ask_for(NodeNumber node, replication::AckAfter rule);

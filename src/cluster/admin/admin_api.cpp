@@ -110,7 +110,7 @@ AdminApi::Work AdminApi::start_failover() {
   if (!record || !record->find(self.copy)) throw Refused("this node is not an in-sync replica");
   if (!self.staying() || self.disk_failing)
     throw Refused("this node is draining or its disk is failing, so it cannot lead");
-  outbox_.send(map_.id, Succeed{record->tenure});
+  outbox_.send(map_.id, Succeed{record->tenure, true});
   return [this, record, tenure = record->tenure,
           limit = timers_.now() + timing_.failover_limit]() -> std::optional<std::string> {
     if (record->led_by(map_.self().copy)) return text_of({{"epoch", record->epoch.value}});

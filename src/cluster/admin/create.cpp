@@ -30,7 +30,8 @@ NodeEntry parse_entry(const Json& node) {
                   .rack = node.at("rack"),
                   .first_run = node.at("first_run"),
                   .from_create = true,
-                  .highest_level = level};
+                  .highest_level = level,
+                  .zone = node.value("zone", "")};
   if (!entry.valid()) throw Refused(fmt::format("a label is longer than {} bytes", kMaxLabel));
   if (!node.value("cluster", Json()).is_null())
     throw Refused(fmt::format("{} is in a cluster already", entry.name()));
@@ -45,9 +46,10 @@ std::vector<NodeEntry> parse_entries(const LocalMap& map, const Json& nodes) {
   std::vector<NodeEntry> entries;
   std::set<NodeId> ids;
   std::set<std::string> addresses;
-  Spellings racks, hosts;
+  Spellings zones, racks, hosts;
   for (const Json& node : nodes) {
     NodeEntry& entry = entries.emplace_back(parse_entry(node));
+    entry.zone = zones.learn(entry.zone);
     entry.rack = racks.learn(entry.rack);
     entry.host = hosts.learn(entry.host);
     if (!ids.insert(entry.id).second) throw Refused(fmt::format("{} is listed twice", entry.name()));
@@ -60,13 +62,13 @@ std::vector<NodeEntry> parse_entries(const LocalMap& map, const Json& nodes) {
   return entries;
 }
 
-Json placement_warnings(const std::vector<Group>& groups, unsigned copies) {
+Json placement_warnings(const std::vector<Group>& groups, const Spread& spread, unsigned copies) {
   Json warnings = Json::array();
   const auto tangled =
-      std::ranges::count_if(groups, [](const Group& group) { return clash_within(group) > 0; });
+      std::ranges::count_if(groups, [&](const Group& group) { return spread.clash_within(group) > 0; });
   if (tangled > 0)
     warnings.push_back(
-        fmt::format("{} of {} shards have copies that share a rack or a host", tangled, groups.size()));
+        fmt::format("{} of {} shards have copies that share {}", tangled, groups.size(), spread.domains()));
   if (copies == 1) warnings.push_back("with no replicas, a shard is down while its node is");
   return warnings;
 }
@@ -111,7 +113,7 @@ Json FleetVerbs::create(const Json& request) {
   return {{"cluster", hex_id(map_.cluster.value)},
           {"shards", shards},
           {"spares", entries.size() - shards * copies},
-          {"warnings", placement_warnings(groups, copies)}};
+          {"warnings", placement_warnings(groups, Spread(entries, copies), copies)}};
 }
 
 }  // namespace quorate::cluster

@@ -27,18 +27,20 @@ DrainRequest::DrainRequest(const LocalMap& map, const Timing& timing, Timers& ti
 }
 
 Group DrainRequest::targets() const {
-  if (request_.count("node") + request_.count("host") + request_.count("rack") != 1)
-    throw Refused("give one of \"node\", \"host\" and \"rack\"");
+  constexpr std::pair<const char*, Label> kLabels[] = {
+      {"host", &NodeEntry::host}, {"rack", &NodeEntry::rack}, {"zone", &NodeEntry::zone}};
+  const auto is_given = [this](const auto& kind) { return request_.contains(kind.first); };
+  if (request_.count("node") + std::ranges::count_if(kLabels, is_given) != 1)
+    throw Refused("give one of \"node\", \"host\", \"rack\" and \"zone\"");
   if (request_.contains("node")) return {&named_node(map_, request_["node"])};
-  const bool by_host = request_.contains("host");
-  const std::string label = request_[by_host ? "host" : "rack"];
-  const std::string key = label_key(label);
+  const auto [kind, label] = *std::ranges::find_if(kLabels, is_given);
+  const std::string name = request_[kind];
+  const std::string key = label_key(name);
   Group nodes;
   for (const NodeEntry& entry : map_.nodes()) {
-    if (label_key(by_host ? entry.host : entry.rack) == key) nodes.push_back(&entry);
+    if (label_key(entry.*label) == key) nodes.push_back(&entry);
   }
-  if (nodes.empty())
-    throw Refused(fmt::format("no node is on {} '{:.300}'", by_host ? "host" : "rack", label));
+  if (nodes.empty()) throw Refused(fmt::format("no node is on {} '{:.300}'", kind, name));
   return nodes;
 }
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/admin/weak_spots.h"
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
 #include "cluster/state/seating.h"
@@ -45,7 +46,10 @@ class Report {
                    {"reshard", resharding()}};
     for (const Record& record : map_.active_records()) report["shards"].push_back(shard(record));
     for (const NodeEntry& entry : map_.nodes()) report["nodes"].push_back(node(entry));
-    check_racks();
+    check_seats("zone", &NodeEntry::zone);
+    check_seats("rack", &NodeEntry::rack);
+    check_primary_zone();
+    report["weak_spots"] = list_weak_spots();
     for (std::string& text : differing_settings(map_)) problem("settings", std::move(text));
     report["slots_served"] = slots_served_;
     report["state"] = down_ ? "down" : degraded_ ? "degraded" : "ok";
@@ -172,10 +176,11 @@ class Report {
       if (!record.find(holder->copy)) joining.push_back(holder->id);
     }
     for (const NodeEntry* stalled : census_.shards.at(record.shard()).stalled) joining.push_back(stalled->id);
-    if (clash_within(copies) > 0) {
-      problem("placement",
-              fmt::format("shard {} has copies that share a rack or a host", record.shard().value),
-              record.shard());
+    if (census_.spread.clash_within(copies) > 0) {
+      problem(
+          "placement",
+          fmt::format("shard {} has copies that share {}", record.shard().value, census_.spread.domains()),
+          record.shard());
     }
     Json move;
     if (const auto& out = record.outgoing)
@@ -187,6 +192,7 @@ class Report {
             {"slots", cluster::json_of(record.slots)},
             {"slot_count", record.slots.size()},
             {"primary", record.primary().node.hex()},
+            {"appointed", record.appointed},
             {"in_sync", cluster::json_of(in_sync)},
             {"joining", cluster::json_of(joining)},
             {"logger", record.logger ? Json(record.logger->node.hex()) : Json()},
@@ -239,6 +245,7 @@ class Report {
             {"address", entry.address.text()},
             {"host", entry.host},
             {"rack", entry.rack},
+            {"zone", entry.zone},
             {"role", role},
             {"shard", json_of(shard)},
             {"phase", phases[static_cast<std::size_t>(entry.activity)]},
@@ -250,17 +257,37 @@ class Report {
             {"disk_failing", entry.disk_failing}};
   }
 
-  void check_racks() {
+  Json list_weak_spots() const {
+    Json spots = Json::array();
+    for (const WeakSpot& spot : weak_spots(map_)) {
+      spots.push_back({{"kind", spot.kind},
+                       {"name", spot.name},
+                       {"shards", spot.shards},
+                       {"holds_majority", spot.holds_majority}});
+    }
+    return spots;
+  }
+
+  void check_primary_zone() {
+    const std::string& wanted = map_.self().vitals.primary_zone;
+    const auto is_there = [key = label_key(wanted)](const NodeEntry& node) {
+      return label_key(node.zone) == key;
+    };
+    if (!wanted.empty() && std::ranges::none_of(map_.nodes(), is_there))
+      problem("settings", fmt::format("primary-zone is {}, but no node is in that zone", wanted));
+  }
+
+  void check_seats(std::string_view kind, Label label) {
     const Roll& roll = map_.roll();
     std::map<std::string_view, std::size_t> seats;
     for (const Seat& seat : roll.seats) {
-      if (const NodeEntry* entry = map_.node(seat.node)) ++seats[entry->rack];
+      if (const NodeEntry* entry = map_.node(seat.node)) ++seats[entry->*label];
     }
-    for (const auto& [rack, count] : seats) {
+    for (const auto& [name, count] : seats) {
       if (roll.replicas == 0 || seats.size() < 2 || roll.seats.size() - count >= roll.majority()) continue;
       problem("placement",
-              fmt::format("rack {} holds {} of {} seats, so the cluster would not fail over if it were lost",
-                          rack, count, roll.seats.size()));
+              fmt::format("{} {} holds {} of {} seats, so the cluster would not fail over if it were lost",
+                          kind, name, count, roll.seats.size()));
     }
   }
 
@@ -284,6 +311,7 @@ Json describe_node(const LocalMap& map, const replication::Status& status, const
           {"address", self.address.text()},
           {"host", self.host},
           {"rack", self.rack},
+          {"zone", self.zone},
           {"run", hex_id(self.run.value)},
           {"copy", hex_id(self.copy.value)},
           {"bus", self.address.bus().text()},

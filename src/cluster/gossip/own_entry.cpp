@@ -61,6 +61,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.unmarked = status.unmarked;
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
+  // A node of level 2 would pass this version on without it.
+  entry.zone = map_.formed() && map_.level() < kThirdProtocolLevel ? "" : zone_;
   entry.stalled = facts.stalled;
   entry.tail = status.tail;
   entry.tail_standing = status.tail ? facts.log_standing : Standing::kUnsealed;
@@ -114,8 +116,8 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
                         entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
-                       entry.unmarked != shown.unmarked || entry.tail != shown.tail ||
-                       entry.vitals.problems != shown.vitals.problems ||
+                       entry.unmarked != shown.unmarked || entry.zone != shown.zone ||
+                       entry.tail != shown.tail || entry.vitals.problems != shown.vitals.problems ||
                        entry.vitals.stand_in_port != shown.vitals.stand_in_port;
   owed_ = std::max(owed_, pressing  ? Audience::kEveryoneNow
                           : notable ? Audience::kEveryone

@@ -61,6 +61,7 @@ class OwnEntry {
   Learner& learner_;
   EventLog& log_;
   NodeEntry published_ = map_.self();
+  const std::string zone_ = published_.zone;
   Audience owed_ = Audience::kEveryone;
   Instant broadcast_at_ = kNever;
   Instant next_broadcast_{};  // At the earliest.

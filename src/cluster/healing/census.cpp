@@ -3,6 +3,30 @@
 #include <absl/container/flat_hash_map.h>
 
 namespace quorate::cluster {
+namespace {
+
+// A zone is out if most of its nodes are, and more than one.
+void note_waits_for_zones(const Map& map, std::map<ShardId, Census::Shard>& shards) {
+  std::map<std::string_view, std::size_t> staying;
+  std::map<std::string_view, Group> away;
+  for (const NodeEntry& node : map.nodes()) {
+    staying[node.zone] += node.staying() ? 1 : 0;
+    if (!node.staying()) away[node.zone].push_back(&node);
+  }
+  std::map<ShardId, std::size_t> awaited;
+  for (const auto& [zone, nodes] : away) {
+    if (staying.size() < 2 || nodes.size() < 2 || nodes.size() <= staying[zone]) continue;
+    for (const NodeEntry* node : nodes) {
+      if (node->shard) ++awaited[*node->shard];
+    }
+  }
+  for (auto& [id, shard] : shards) {
+    shard.waits_for_zone = awaited.contains(id) && shard.holders.size() >= 2 &&
+                           shard.holders.size() + awaited[id] >= map.copies();
+  }
+}
+
+}  // namespace
 
 bool Census::Shard::at_rest() const {
   return led && stalled.empty() && holders.size() == record->in_sync.size() && !record->incoming &&
@@ -11,7 +35,7 @@ bool Census::Shard::at_rest() const {
          });
 }
 
-Census::Census(const Map& map) {
+Census::Census(const Map& map) : spread(map.nodes(), map.copies()) {
   absl::flat_hash_map<NodeId, ShardId> recorded;
   absl::flat_hash_map<NodeId, ShardId> bereaved;  // Of dead shards. They are kept for their recovery.
   for (const Record& record : map.active_records()) {
@@ -46,6 +70,7 @@ Census::Census(const Map& map) {
       spares.push_back(&node);
     }
   }
+  note_waits_for_zones(map, shards);
   // Every rebalancer then makes the same choices, whatever the order in which it learned of the nodes.
   std::ranges::sort(spares, {}, &NodeEntry::id);
   for (auto& [id, shard] : shards) {

@@ -26,7 +26,9 @@ struct Census {
     Group stalled;            // Joining, and getting nowhere. They go on trying, but do not count.
     Group departing;          // In sync, but reassigned.
     std::uint64_t bytes = 0;  // Of its data, roughly.
-    bool pinned = false;      // For the planner to fill in. Its primary stays.
+    // Its missing copies are in a zone that is out, and it has two others. Spares are kept for further
+    // losses.
+    bool waits_for_zone = false;
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
     bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }
@@ -36,6 +38,7 @@ struct Census {
 
   explicit Census(const Map& map);
 
+  const Spread spread;
   std::map<ShardId, Shard> shards;
   Group spares;
   std::set<std::string_view> sick_hosts;  // For the planner to fill in. No primary is moved to one.

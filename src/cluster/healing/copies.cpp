@@ -37,7 +37,8 @@ CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stal
   std::map<std::string_view, int> in_rack;
   for (const NodeEntry* node : census_.spares) ++in_rack[node->rack];
   const NodeEntry* best = std::ranges::min(census_.spares, {}, [&](const NodeEntry* node) {
-    return std::tuple(node->stalled, clash(*node, stalled), clash(*node, group), -in_rack[node->rack]);
+    return std::tuple(node->stalled, census_.spread.clash(*node, stalled), census_.spread.clash(*node, group),
+                      -in_rack[node->rack]);
   });
   return best->stalled && !stalled.empty() ? Offer{} : Offer{best, &census_.spares};
 }
@@ -56,8 +57,8 @@ CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard
       if (donor.leads(node) || !node->staying() || node->disk_failing || moved_.contains(node->id) ||
           node->activity == NodeEntry::Activity::kLoading)
         continue;
-      const std::tuple cost(clash(*node, stalled), donor.holders.size() == map_.copies(), clash(*node, group),
-                            donor.synced(node));
+      const std::tuple cost(census_.spread.clash(*node, stalled), donor.holders.size() == map_.copies(),
+                            census_.spread.clash(*node, group), donor.synced(node));
       if (best.node && cost >= best_cost) continue;
       best = {node, &donor.holders};
       best_cost = cost;
@@ -72,10 +73,10 @@ bool CopyPlanner::is_short(const Census::Shard& shard) const {
 
 // How much the shard wants the node: most to fill a gap, and less to replace a replica that shares a rack.
 int CopyPlanner::need_for(const NodeEntry& node, const Census::Shard& shard) const {
-  if (is_short(shard)) return clash(node, shard.holders) == 0 ? 2 : 0;
+  if (is_short(shard)) return census_.spread.clash(node, shard.holders) == 0 ? 2 : 0;
   return shard.led && std::ranges::any_of(shard.holders, [&](const NodeEntry* replica) {
-           return !shard.leads(replica) && clash(*replica, shard.holders) > 0 &&
-                  clash(node, without(shard.holders, replica)) == 0;
+           return !shard.leads(replica) && census_.spread.clash(*replica, shard.holders) > 0 &&
+                  census_.spread.clash(node, without(shard.holders, replica)) == 0;
          });
 }
 
@@ -87,8 +88,8 @@ const NodeEntry* CopyPlanner::surplus_of(const Census::Shard& shard, const Group
     for (const auto& [id, other] : census_.shards) {
       if (&other != &shard) need = std::max(need, need_for(*node, other));
     }
-    return std::tuple(!shard.leads(node), node->disk_failing, clash(*node, shard.holders), need,
-                      !shard.synced(node));
+    return std::tuple(!shard.leads(node), node->disk_failing, census_.spread.clash(*node, shard.holders),
+                      need, !shard.synced(node));
   });
 }
 
@@ -168,17 +169,20 @@ void CopyPlanner::form(ShardId shard) {
 
 // The replica that clashes most with the rest of a full shard at rest, if any does.
 const NodeEntry* CopyPlanner::misplaced(const Census::Shard& shard) const {
-  if (!shard.at_rest() || shard.holders.size() != map_.copies() || clash_within(shard.holders) == 0)
+  if (!shard.at_rest() || shard.holders.size() != map_.copies() ||
+      census_.spread.clash_within(shard.holders) == 0)
     return nullptr;
   return std::ranges::max(shard.holders, {}, [&](const NodeEntry* node) {
-    return std::pair(!shard.leads(node), clash(*node, shard.holders));
+    return std::pair(!shard.leads(node), census_.spread.clash(*node, shard.holders));
   });
 }
 
 bool CopyPlanner::replace_by_spare(ShardId shard, const NodeEntry* node) {
   const Group rest = without(census_.shards[shard].holders, node);
   const Offer spare = best_spare(rest);
-  if (!spare.node || spare.node->stalled || clash(*spare.node, rest) >= clash(*node, rest)) return false;
+  if (!spare.node || spare.node->stalled ||
+      census_.spread.clash(*spare.node, rest) >= census_.spread.clash(*node, rest))
+    return false;
   assign(spare, shard);
   return true;
 }
@@ -187,13 +191,14 @@ bool CopyPlanner::replace_by_spare(ShardId shard, const NodeEntry* node) {
 bool CopyPlanner::swap_away(Census::Shard& shard, const NodeEntry* node) {
   const Group rest = without(shard.holders, node);
   // A spare fills the gap meanwhile, and must not make things worse.
-  if (const Offer spare = best_spare(rest); spare.node && clash(*spare.node, rest) > clash(*node, rest))
+  if (const Offer spare = best_spare(rest);
+      spare.node && census_.spread.clash(*spare.node, rest) > census_.spread.clash(*node, rest))
     return false;
   for (auto& [id, other] : census_.shards) {
     if (&other == &shard || !other.at_rest() || other.holders.size() != map_.copies()) continue;
-    if (clash(*node, other.holders) > 0) continue;
+    if (census_.spread.clash(*node, other.holders) > 0) continue;
     if (std::ranges::none_of(other.holders, [&](const NodeEntry* back) {
-          return !other.leads(back) && clash(*back, rest) == 0;
+          return !other.leads(back) && census_.spread.clash(*back, rest) == 0;
         }))
       continue;
     QUORATE_PROBE("copies_swapped");

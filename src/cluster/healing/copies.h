@@ -1,5 +1,5 @@
 // Plans which node holds which shard: spares and borrowed replicas for shards that are short, and moves that
-// put copies on distinct racks and hosts.
+// put copies on distinct zones, racks and hosts.
 #pragma once
 
 #include <set>
@@ -16,7 +16,7 @@ class CopyPlanner {
 
   // `overdue` are the shards that have waited long enough for their own nodes to return.
   void restore(const std::set<ShardId>& overdue);
-  void untangle();  // For a calm cluster: a step towards distinct racks and hosts.
+  void untangle();  // For a calm cluster: a step towards distinct zones, racks and hosts.
   void form(ShardId shard);
 
  private:

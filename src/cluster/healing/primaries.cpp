@@ -34,7 +34,26 @@ struct HandOver {
   const NodeEntry* from;
   const NodeEntry* to;
   Tenure tenure;
+  bool enters_zone;  // That of `primary-zone`.
 };
+
+// Any node's setting counts, so that planners agree while a change spreads.
+std::set<std::string> primary_zones(const Map& map) {
+  std::set<std::string> zones;
+  for (const NodeEntry& node : map.nodes()) {
+    if (node.alive() && !node.vitals.primary_zone.empty())
+      zones.insert(map.zone_named(node.vitals.primary_zone));
+  }
+  return zones;
+}
+
+// The copies in those zones, or else all.
+Group fit_to_lead(const Group& holders, const std::set<std::string>& zones) {
+  Group near;
+  std::ranges::copy_if(holders, std::back_inserter(near),
+                       [&](const NodeEntry* node) { return zones.contains(node->zone); });
+  return near.empty() ? holders : near;
+}
 
 class Balance {
  public:
@@ -87,16 +106,19 @@ class Balance {
 }  // namespace
 
 std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
+  const std::set<std::string> zones = primary_zones(map);
   Balance balance;
   std::vector<HandOver> possible;
   for (const auto& [id, shard] : census.shards) {
     const NodeEntry* primary = shard.led ? map.node(shard.record->primary().node) : nullptr;
     if (!primary) continue;
-    balance.add_shard(*primary, shard.holders, shard.in_sync >= map.copies());
+    const Group fit = fit_to_lead(shard.holders, zones);
+    const auto is_fit = [&](const NodeEntry* node) { return std::ranges::count(fit, node) > 0; };
+    balance.add_shard(*primary, fit, shard.in_sync >= map.copies());
     for (const NodeEntry* candidate :
-         shard.at_rest() && !shard.pinned ? live_candidates(map, *shard.record) : Group()) {
-      if (candidate->can_vote && !census.sick_hosts.contains(candidate->host))
-        possible.push_back({primary, candidate, shard.record->tenure});
+         shard.at_rest() && !shard.record->appointed ? live_candidates(map, *shard.record) : Group()) {
+      if (is_fit(candidate) && candidate->can_vote && !census.sick_hosts.contains(candidate->host))
+        possible.push_back({primary, candidate, shard.record->tenure, !is_fit(primary)});
     }
   }
 
@@ -104,7 +126,7 @@ std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
   std::set<std::string_view> busy_hosts;
   for (std::size_t planned = 0; planned < kHandOversAtOnce; ++planned) {
     const auto rank = [&](const HandOver& step) {
-      const bool racks = balance.evens_racks(step);
+      const bool racks = step.enters_zone || balance.evens_racks(step);
       return std::tuple(racks || balance.evens_hosts(step), racks, balance.merit(step));
     };
     const auto found = std::ranges::max_element(possible, {}, rank);

@@ -1,5 +1,5 @@
-// Plans the hand-overs that spread primaries over racks and hosts. Each costs that shard's clients a
-// reconnect, so it makes as few as it can, and leaves slight unevenness alone.
+// Plans the hand-overs that bring primaries to `primary-zone`, and spread them over racks and hosts. Each
+// costs that shard's clients a reconnect, so it makes as few as it can, and leaves slight unevenness alone.
 #pragma once
 
 #include <vector>

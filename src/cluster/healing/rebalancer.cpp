@@ -38,7 +38,7 @@ std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
     }
   }
   for (const auto& [id, shard] : census.shards) {
-    if (!shard.led || shard.holders.size() >= map_.copies()) continue;
+    if (!shard.led || shard.holders.size() >= map_.copies() || shard.waits_for_zone) continue;
     const auto known = short_since_.find(id);
     const auto megabytes = static_cast<int>(std::min<std::uint64_t>(shard.bytes / 1'000'000, 1'000'000));
     const Duration for_size = timing_.replace_after_per_gigabyte * megabytes / 1000;
@@ -67,24 +67,6 @@ void Rebalancer::note_sick_hosts(Census& census) {
   for (const auto& [host, until] : sick_until_) {
     census.sick_hosts.insert(host);
     plan_at_ = std::min(plan_at_, until);
-  }
-}
-
-// A hand-over that this node did not ask for had a reason, such as an operator's, and is not undone at once.
-void Rebalancer::note_hand_overs(Census& census) {
-  for (auto& [id, shard] : census.shards) {
-    if (!shard.record || shard.record->retired()) continue;
-    Lead& lead = leads_[id];
-    if (lead.tenure != shard.record->tenure) {
-      const NodeEntry* old = shard.record->find(lead.primary.copy) ? map_.node(lead.primary.node) : nullptr;
-      // One that was deposed and has rejoined is named with a later version of its entry, or as a new copy.
-      const bool asked_for =
-          old && old->staying() && !lead.directed && *shard.record->find(lead.primary.copy) == lead.primary;
-      lead = {shard.record->tenure, shard.record->primary(), false,
-              asked_for ? timers_.now() + timing_.shun_for : Instant()};
-    }
-    shard.pinned = !timers_.reached(lead.pinned_until);
-    if (shard.pinned) plan_at_ = std::min(plan_at_, lead.pinned_until);
   }
 }
 
@@ -124,7 +106,6 @@ void Rebalancer::plan() {
   std::vector<Directive> directives;
   CopyPlanner copies(map_, census, directives);
   note_sick_hosts(census);
-  note_hand_overs(census);
   copies.restore(overdue_shards(census));
   const bool resharding = plan_resharding(map_, census, copies, directives);
 
@@ -133,8 +114,6 @@ void Rebalancer::plan() {
     plan_at_ = std::min(plan_at_, calm_at);
   } else if (directives.empty() && !resharding) {
     directives = plan_hand_overs(map_, census);
-    for (const Directive& directive : directives)
-      leads_[shard_of(Epoch(std::get<Succeed>(directive.message).tenure.value))].directed = true;
     if (directives.empty()) copies.untangle();
     if (!directives.empty()) next_spread_ = timers_.now() + timing_.spread_every;
   }
@@ -149,7 +128,6 @@ void Rebalancer::turn() {
       !timers_.reached_or_wake(plan_at_))
     return;
   plan_at_ = kNever;
-  if (map_.rebalancer() != &map_.self()) leads_.clear();
   if (map_.rebalancer() != &map_.self() || map_.cluster_stopping() || !knows_every_copy(map_))
     return short_since_.clear();
   plan();

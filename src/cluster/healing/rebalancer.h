@@ -35,7 +35,6 @@ class Rebalancer {
   void send(const std::vector<Directive>& directives);
   std::set<ShardId> overdue_shards(const Census& census);
   void note_sick_hosts(Census& census);
-  void note_hand_overs(Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
 
   const LocalMap& map_;
@@ -49,13 +48,6 @@ class Rebalancer {
   Instant next_spread_{};
   std::map<ShardId, Instant> short_since_;
   std::map<std::string, Instant> sick_until_;  // By host.
-  struct Lead {
-    Tenure tenure;
-    Member primary;
-    bool directed = false;  // This node has asked for it to be handed over.
-    Instant pinned_until{};
-  };
-  std::map<ShardId, Lead> leads_;
   std::map<NodeId, Instant> directed_since_;
   Random detours_{map_.run.value};
 };

@@ -139,6 +139,7 @@ class ShardController {
   Instant next_log_request_{};
 
   Invitation succeed_;
+  Tenure appointed_after_;  // An operator has asked this node to succeed it.
   Invitation relieve_;
   Sidelined relief_reason_;
   Invitation revive_;

@@ -210,6 +210,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   Change change{base};
   Record& record = change.record;
   record.tenure = Tenure(epoch.value);
+  record.appointed = false;
   record.alone = {};
   record.eligible.clear();
   record.shown.reset();
@@ -298,12 +299,14 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
                     fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", proof));
 }
 
-std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
+std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                              bool for_operator) {
   if (!base.find(self.copy) || base.led_by(self.copy) || self.disk_failing || in_question(map, base))
     return std::nullopt;
   Change change =
       new_tenure(map, base, self, epoch, fmt::format("{} handed over", map.name(base.primary().node)));
   change.record.in_sync.push_back(base.primary());
+  change.record.appointed = for_operator && map.level() >= kThirdProtocolLevel;
   change.needs_yield = true;
   return change;
 }

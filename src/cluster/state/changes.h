@@ -49,7 +49,8 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
 std::optional<Change> take_over(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
 
 // Takes over from a live primary, which stays in sync.
-std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
+std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                              bool for_operator = false);
 
 // The same from one that is slow, and so is dropped, if it can be spared.
 std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,

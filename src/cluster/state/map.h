@@ -70,6 +70,7 @@ class Map {
   std::string name(const NodeId& id) const;
   // The entries spell each label in one way, which another map may not. So pass any other label through
   // these.
+  std::string zone_named(std::string_view label) const { return zones_.of(label); }
   std::string rack_named(std::string_view label) const { return racks_.of(label); }
   std::string host_named(std::string_view label) const { return hosts_.of(label); }
   NodeEntry tombstone_for(const NodeEntry& entry) const;
@@ -137,6 +138,7 @@ class Map {
   std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next two.
   std::vector<std::uint32_t> vacant_;
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
+  Spellings zones_;
   Spellings racks_;
   Spellings hosts_;
   std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold floor at that time.

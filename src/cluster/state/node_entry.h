@@ -103,11 +103,12 @@ struct NodeEntry {
     judged.liveness = verdict;
     return judged;
   }
+  std::string zone;  // Empty below level 3. Its rack's label begins with it at any level.
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
                  from_create, burial, highest_level, stalled, can_succeed, ack_after, unmarked, tail,
-                 tail_standing)
+                 tail_standing, zone)
   static constexpr std::size_t kFormat1Fields = 17;
   void complete_format_1() {
     first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);
@@ -118,9 +119,12 @@ struct NodeEntry {
     return liveness <= Liveness::kForgotten && activity <= Activity::kRebuilding &&
            tail_standing <= Standing::kTrusted && (!shard || shard->value < kMaxShards) &&
            burial < (1ULL << 62) &&
-           std::max({address.host.size(), address.bus_host.size(), host.size(), rack.size()}) <= kMaxLabel;
+           std::max({address.host.size(), address.bus_host.size(), host.size(), rack.size(), zone.size()}) <=
+               kMaxLabel;
   }
   friend bool operator==(const NodeEntry&, const NodeEntry&) = default;
 };
+
+using Label = std::string NodeEntry::*;  // Its zone, rack or host.
 
 }  // namespace quorate::cluster

@@ -115,9 +115,10 @@ struct Record {
     const auto found = std::ranges::find(in_sync, node, &Member::node);
     return found == in_sync.end() ? nullptr : &*found;
   }
+  bool appointed = false;  // From level 3: an operator has asked for this tenure, so no rebalancing ends it.
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived, eligible, shown, had, logger, anchor)
+                 ack_after, outlived, eligible, shown, had, logger, anchor, appointed)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&

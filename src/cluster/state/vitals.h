@@ -35,9 +35,11 @@ struct Vitals {
   unsigned memory_sharers = 1;   // The nodes that it then knew of on its machine.
   std::uint64_t data_bytes = 0;  // Of an in-sync copy, to within a quarter, and maxmemory / kDataSteps.
   std::uint16_t stand_in_port = 0;
+  std::string primary_zone;  // The setting.
 
-  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers, data_bytes, stand_in_port)
-  bool valid() const { return problems.size() <= kMaxProblems; }
+  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers, data_bytes, stand_in_port,
+                 primary_zone)
+  bool valid() const { return problems.size() <= kMaxProblems && primary_zone.size() <= kMaxText; }
   friend bool operator==(const Vitals&, const Vitals&) = default;
 };
 

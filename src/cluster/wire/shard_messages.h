@@ -13,7 +13,8 @@ namespace quorate::cluster {
 // Asks an in-sync replica to succeed the primary of this tenure.
 struct Succeed {
   Tenure tenure;
-  QUORATE_FIELDS(tenure)
+  bool for_operator = false;
+  QUORATE_FIELDS(tenure, for_operator)
 };
 
 // The successor has its votes, and wants the primary of this record to stop and drain.

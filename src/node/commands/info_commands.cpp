@@ -56,7 +56,7 @@ void server_section(const Figures& node, Page& page) {
   page.add("machine_time_usec", os::unix_micros());
   page.add("uptime_in_seconds", uptime);
   page.add("uptime_in_days", uptime / 86400);
-  page.add("availability_zone", node.settings.rack);
+  page.add("availability_zone", node.settings.zone.empty() ? node.settings.rack : node.settings.zone);
 }
 
 void clients_section(const Figures& node, Page& page) {

@@ -116,9 +116,9 @@ void complete(Settings& settings) {
   if (settings.announce.empty()) settings.announce = bound.wildcard() ? machine_name() : settings.bind;
   if (settings.host.empty()) settings.host = machine_name();
   check_addresses(settings);
-  for (const std::string& label : {settings.rack, settings.host}) {
+  for (const std::string& label : {settings.zone, settings.rack, settings.host}) {
     require(label.size() <= kLongestLabel && is_plain(label),
-            fmt::format("a rack or host label is {} printable characters at most", kLongestLabel));
+            fmt::format("a zone, rack or host label is {} printable characters at most", kLongestLabel));
     const auto holds = [&](std::string_view mark) { return label.find(mark) != std::string::npos; };
     require(
         !holds(" ;") && !holds("; ") && !label.ends_with(';') && !holds(" #") && !holds(" //"),

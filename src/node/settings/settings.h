@@ -29,6 +29,10 @@ struct Settings {
   std::uint64_t bus_port = 0;
   std::uint64_t stand_in_port = 0;  // Once the node runs, the port that it got.
   std::string announce_bus;
+  std::string zone;
+  // It spares clients in that zone a trip between zones. It is off by default, since it doubles the voters
+  // and gives replicas a vote. Set it if the application runs in one zone (journal/zones.md).
+  std::string primary_zone;
   std::string rack;
   std::string host;
   std::vector<Address> join;

@@ -44,7 +44,11 @@ constexpr Setting kSettings[] = {
     {"announce-bus", Text{&S::announce_bus}, "",
      "The host, port or host:port at which other nodes reach the bus, if that does not follow from "
      "`announce` and `bus-port`."},
-    {"rack", Text{&S::rack}, "", "The rack or zone. Copies of a shard are kept on different racks."},
+    {"zone", Text{&S::zone}, "",
+     "The zone. Copies and voters are spread over zones first, and then over racks and hosts."},
+    {"primary-zone", Text{&S::primary_zone}, "",
+     "The zone to which primaries are moved. Replicas in the other zones then vote too.", kLive},
+    {"rack", Text{&S::rack}, "", "The rack, within its zone. Copies of a shard are kept on different racks."},
     {"host", Text{&S::host}, "", "The machine's label for placement. If empty, the machine's name."},
     {"join", Addresses{&S::join}, "",
      "Nodes to find the cluster through, as host:port or host:port@bus-port. May be repeated."},

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 
 #include "tools/admin/table.h"
 
@@ -108,6 +109,22 @@ std::string nodes_text(const Json& status) {
   return table(rows);
 }
 
+std::string weak_spots_text(const Json& spots, bool all) {
+  if (spots.empty()) return "The loss of any one zone, rack or host would stop no writes.\n";
+  std::string text;
+  const std::size_t count = all ? spots.size() : std::min(spots.size(), kProblemsOfAKind);
+  for (const Json& spot : std::span(&spots.front(), count)) {
+    text += fmt::format(
+        "The loss of {} {} would stop writes: {}.\n", shown(spot.at("kind")), shown(spot.at("name")),
+        spot.at("holds_majority") ? "too few voters would be left for a failover"
+        : spot.at("shards") == 1  ? "1 shard would be short of copies"
+                                  : shown(spot.at("shards")) + " shards would be short of copies");
+  }
+  return count == spots.size()
+             ? text
+             : text + fmt::format("So would the loss of {} more; --all lists them.\n", spots.size() - count);
+}
+
 std::string problems_text(const Json& problems, bool all) {
   std::string text;
   std::map<std::string, std::size_t> counts;
@@ -153,6 +170,8 @@ std::string status_text(const Json& status, bool all) {
     text += fmt::format("Resharding to {} shards, with {} slots left to move.\n", shown(reshard.at("shards")),
                         shown(reshard.at("slots_left")));
   }
+  if (status.contains("weak_spots") && status.at("state") != "down")
+    text += weak_spots_text(status.at("weak_spots"), all);
   return text + problems_text(status.at("problems"), all);
 }
 

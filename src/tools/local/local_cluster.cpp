@@ -53,7 +53,8 @@ std::vector<LocalNode> lay_out(const LocalPlan& plan) {
   for (unsigned index = 0; index < plan.nodes(); ++index) {
     const auto port = static_cast<std::uint16_t>(plan.port + index);
     nodes.push_back({.address = {"127.0.0.1", port},
-                     .rack = fmt::format("rack-{}", index % plan.racks + 1),
+                     .rack = fmt::format("rack-{}", index / std::max(plan.zones, 1U) % plan.racks + 1),
+                     .zone = plan.zones == 0 ? "" : fmt::format("zone-{}", index % plan.zones + 1),
                      .dir = fs::weakly_canonical(fs::absolute(plan.dir)) / fmt::format("node-{}", port)});
   }
   return nodes;
@@ -84,6 +85,7 @@ LocalCluster LocalCluster::open(const fs::path& dir) try {
                        launch.at("shards"),
                        launch.at("replicas"),
                        launch.at("racks"),
+                       launch.value("zones", 0U),
                        launch.at("spares"),
                        launch.at("port"),
                        launch.at("settings")};
@@ -91,7 +93,8 @@ LocalCluster LocalCluster::open(const fs::path& dir) try {
   for (const Json& node : Json::parse(std::ifstream(dir / "nodes.json"))) {
     // The folder may have been moved or copied since the file was written.
     const fs::path folder = fs::canonical(dir) / fs::path(node.at("dir")).filename();
-    nodes.push_back({node.at("id"), {node.at("host"), node.at("port")}, node.at("rack"), folder});
+    nodes.push_back(
+        {node.at("id"), {node.at("host"), node.at("port")}, node.at("rack"), node.value("zone", ""), folder});
   }
   LocalCluster cluster(plan, std::move(nodes), launch.at("formed"));
   cluster.find_processes();
@@ -114,11 +117,13 @@ void LocalCluster::save() const {
                     {"rack", node.rack},
                     {"pid", node.pid},
                     {"dir", node.dir.string()}});
+    if (!node.zone.empty()) list.back()["zone"] = node.zone;
   }
   write_json(plan_.dir / "nodes.json", list);
   write_json(plan_.dir / "launch.json", {{"shards", plan_.shards},
                                          {"replicas", plan_.replicas},
                                          {"racks", plan_.racks},
+                                         {"zones", plan_.zones},
                                          {"spares", plan_.spares},
                                          {"port", plan_.port},
                                          {"settings", plan_.settings},
@@ -156,6 +161,10 @@ void LocalCluster::down() {
 
 void LocalCluster::start(LocalNode& node) {
   Settings settings{{"port", std::to_string(node.address.port)}, {"rack", node.rack}, {"host", node.rack}};
+  if (!node.zone.empty()) {
+    settings["zone"] = node.zone;
+    settings["host"] = node.zone + '/' + node.rack;
+  }
   settings = merge(node.settings, merge(plan_.settings, settings));
 
   std::vector<std::string> command = node.wrapper;

@@ -1,5 +1,5 @@
 // A cluster of node processes on this machine, kept in one folder:
-//   nodes.json      each node's id, host, port, rack, pid and dir
+//   nodes.json      each node's id, host, port, rack, pid and dir, and any zone
 //   launch.json     what is needed to start them again
 //   node-PORT/      a node's folder
 //   node-PORT.log   its standard error
@@ -22,7 +22,8 @@ struct LocalPlan {
   std::filesystem::path dir;
   unsigned shards = 3;
   unsigned replicas = 2;
-  unsigned racks = 3;
+  unsigned racks = 3;  // In each zone.
+  unsigned zones = 0;
   unsigned spares = 0;
   std::uint16_t port = 7000;          // Of the first node.
   std::vector<std::string> settings;  // NAME=VALUE, given to every node as --NAME VALUE.
@@ -34,7 +35,8 @@ struct LocalPlan {
 struct LocalNode {
   std::string id;  // Empty until it has answered.
   Address address;
-  std::string rack;  // Also its host label.
+  std::string rack;  // With its zone, also its host label.
+  std::string zone;
   std::filesystem::path dir;
   pid_t pid = 0;
   std::vector<std::string> settings;  // Its own, which override the plan's.

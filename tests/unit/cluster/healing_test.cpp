@@ -40,7 +40,7 @@ TEST(Placement, KeepsCopiesApartAndPrimariesEven) {
     std::map<std::string, unsigned> primaries;
     std::set<const NodeEntry*> used;
     for (const Group& group : place_shards(nodes, shards, 3)) {
-      EXPECT_EQ(clash_within(group), 0) << shards;
+      EXPECT_EQ(Spread(nodes, 3).clash_within(group), 0) << shards;
       used.insert(group.begin(), group.end());
       ++primaries[group.front()->rack];
     }
