@@ -4,9 +4,9 @@
 #include <numeric>
 #include <utility>
 
+#include "cluster/state/condition.h"
 #include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
-#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "cluster/state/condition.h"
 #include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
-#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {

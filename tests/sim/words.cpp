@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/overloaded.h"
-#include "cluster/state/succession.h"
+#include "cluster/state/condition.h"
 #include "cluster/wire/datagram.h"
 #include "sim/world.h"
 

@@ -5,7 +5,7 @@
 #include "base/log_words.h"
 #include "base/testing.h"
 #include "cluster/gossip/gossip.h"
-#include "cluster/state/succession.h"
+#include "cluster/state/condition.h"
 
 namespace quorate::cluster {
 namespace {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "cluster/healing/census.h"
+#include "cluster/state/condition.h"
 #include "cluster/state/dead_shards.h"
 #include "cluster/state/succession.h"
 #include "cluster/state/tails.h"

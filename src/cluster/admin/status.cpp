@@ -7,9 +7,9 @@
 #include "cluster/admin/weak_spots.h"
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
+#include "cluster/state/condition.h"
 #include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
-#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {

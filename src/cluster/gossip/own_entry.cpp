@@ -83,8 +83,9 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
                                status.spliced};
   }
   const Record* record = map_.home_record();
-  const bool proven = record && !record->retired() && !proof_of_log(map_, *record, entry).empty();
-  entry.can_succeed = proven && map_.live_copies(*record) == 0 ? record->tenure : Tenure();
+  const bool proven = record && !record->retired() && map_.live_copies(*record) == 0 &&
+                      !record->find(entry.copy) && may_lead(map_, *record, entry);
+  entry.can_succeed = proven ? record->tenure : Tenure();
   return entry;
 }
 

@@ -258,7 +258,7 @@ void Assignment::order_view(const Record& record) {
   if (record.logger) view.logger = {record.logger->copy, record.logger->node};
   view.anchor = record.anchor;
   if (const NodeEntry* source = tail_to_splice(map_, record, map_.self());
-      source && proof_of_log(map_, record, map_.self()).empty())
+      source && !may_lead(map_, record, map_.self()))
     view.splice = {source->tail->id, source->address};
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/testing.h"
+#include "cluster/state/condition.h"
 #include "cluster/state/dead_shards.h"
 #include "cluster/state/doubt.h"
 #include "cluster/state/sidelining.h"
@@ -279,30 +280,30 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
 }
 
 std::optional<Change> take_over(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
-  if (!deposable(map, base) || base.led_by(self.copy) || self.disk_failing) return std::nullopt;
+  if (!deposable(map, base)) return std::nullopt;
+  const Succession succession = judge_succession(map, base, &self);
+  const auto* lead = std::get_if<Lead>(&succession);
+  if (!lead) return std::nullopt;
   const Member& old = base.primary();
   const std::string cause = fmt::format("the primary was {}, but {}", map.name(old.node),
                                         map.gone(old) ? how_gone(map, old) : "it asked to be replaced");
-  if (base.find(self.copy) || (QUORATE_BROKEN("S9_in_sync") && !base.find(self.id))) {
-    if (in_question(map, base)) return std::nullopt;
+  if (lead->proof == Proof::kInSync) {
     Change change = new_tenure(map, base, self, epoch, cause);
     if (!map.gone(old) && !map.node(old.node)->disk_failing)
       sideline(change.record, {old.node, replication::Symptom::kNoAnswers,
                                "as the primary, it could not get its writes confirmed", true});
     return change;
   }
-  const std::string_view proof = proof_of_log(map, base, self);
-  if (proof.empty()) return std::nullopt;
   QUORATE_PROBE("take_over_from_disk");
   const bool live = !self.idle_data || self.idle_data->log_proofs.empty();
-  return new_tenure(map, base, self, epoch,
-                    fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", proof));
+  return new_tenure(
+      map, base, self, epoch,
+      fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", in_words(lead->proof)));
 }
 
 std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
                               bool for_operator) {
-  if (!base.find(self.copy) || base.led_by(self.copy) || self.disk_failing || in_question(map, base))
-    return std::nullopt;
+  if (!base.find(self.copy) || !may_lead(map, base, self)) return std::nullopt;
   Change change =
       new_tenure(map, base, self, epoch, fmt::format("{} handed over", map.name(base.primary().node)));
   change.record.in_sync.push_back(base.primary());
