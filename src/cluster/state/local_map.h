@@ -35,6 +35,7 @@ class LocalMap : public Map {
   const Record* home_record() const { return home ? record(*home) : nullptr; }
   const Record* led_record() const;  // The same, if it makes this node's copy the primary.
   bool leading() const { return led_record() != nullptr; }
+  Tenure led_tenure() const { return leading() ? led_record()->tenure : Tenure(); }
   std::vector<NodeId> shard_peers() const;  // The other nodes in this one's record.
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
