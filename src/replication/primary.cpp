@@ -241,7 +241,8 @@ Instant Primary::move_slots(Instant now) {
         context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
-  const bool takes_slots = may_write && !view.lacks_full_copies() && shortage_ == Shortage::kNone;  // L6
+  const bool takes_slots =
+      may_write && (!view.lacks_full_copies() || QUORATE_BROKEN("L6_moves")) && shortage_ == Shortage::kNone;
   if (inbound_ && !inbound_->turn(takes_slots, now)) close_inbound();
   // The target would serve a partly restored slot.
   const Withheld* withheld = context_.copy.stream().dataset.withheld();

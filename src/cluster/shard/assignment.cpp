@@ -135,7 +135,9 @@ void Assignment::review_tail() {
     return drop_tail();
   // Only a recovery or an older folder gives it both. The tail would keep it from following and compacting.
   const Record* own = naming_record();
-  if (own && own != record && (own->find(status_->copy) || record->tenure > tail.tenure)) return drop_tail();
+  const bool needed = record->logged_by(tail.id) || is_dead(map_, tail.shard);
+  if (own && own != record && !needed && (own->find(status_->copy) || record->tenure > tail.tenure))
+    return drop_tail();
   bound_ = tail.shard;
 }
 
@@ -147,8 +149,11 @@ void Assignment::review_bond() {
     return bound_.reset();
   founding_ = false;
   if (!map_.gone(record->primary())) return;
-  // It has nothing of that shard's yet, and its own needs it back, as for a recovery.
-  if (wanted_shard_ && wanted_shard_ == status_->holding.shard) return bound_.reset();
+  // It has nothing of that shard's yet, and its own needs it back, as for a recovery. With a tail it could
+  // not follow there, so it then goes only to lead, on an operator's word.
+  const Record* own =
+      wanted_shard_ && wanted_shard_ == status_->holding.shard ? map_.record(*wanted_shard_) : nullptr;
+  if (own && (!status_->tail || own->tenure == reviving_)) return bound_.reset();
   wanted_shard_ = bound_;  // The shard is in trouble, and may need this copy after all.
 }
 

@@ -73,7 +73,7 @@ bool has_outlasted_the_dropped(const Map& map, const Record& record) {
 // One that is still open may, until it has been sealed.
 bool tail_goes_beyond(const NodeEntry& logger, const Record& record, const IdleData& own) {
   const replication::TailSummary* tail = tail_of(logger, record);
-  if (!tail) return false;
+  if (!tail || QUORATE_BROKEN("R3_tails")) return false;
   if (!tail->end) return logger.alive() && !splice_of(own, tail->id);
   return tail->end->tenure == tail->tenure && *tail->end > own.position;
 }

@@ -250,6 +250,28 @@ STORY(Logger, WithNoFullCopyLeftTheShardStaysDown) {
   story.finish();
 }
 
+STORY(Logger, ABorrowedOneKeepsItsTailWhenItsFormerShardDiesToo) {
+  Bereft story({.shards = 7});
+  const NodeNumber logger = story.log_writes();
+  unsigned donor = 1;
+  while (story.copies(donor).size() == 3) ++donor;
+  story.cut_power(story.last);
+  for (Socket* socket : story.process(logger)->data().sockets()) socket->reset(false);
+  story.run_for(3s);
+  for (const NodeNumber node : story.copies(donor)) story.destroy(node);
+  story.run_for(3s);
+  nlohmann::json request{{"shards", {donor}}, {"gone", unused_ids(story)}};
+  request["confirm"] = nlohmann::json::parse(ask(story, logger, "RECOVER", request.dump()).text)["token"];
+  story.history.accept_loss(story.record(donor).slots, false);
+  ASSERT_TRUE(ask(story, logger, "RECOVER", request.dump()).ok);
+  story.run_for(3s);
+  EXPECT_EQ(story.primary(donor), logger);
+
+  story.start(story.second);
+  EXPECT_LT(story.own_outage(), 4);
+  story.finish();
+}
+
 STORY(Logger, OneThatIsToldToStopStaysUntilAFullCopyIsInSync) {
   Bereft story({.shards = 7, .spares = 2});
   const NodeNumber logger = story.log_writes();
@@ -378,6 +400,46 @@ void a_logger_comes_back_on_an_older_folder() {
   story.run_for(5s);
   story.read(story.second, 0);
   story.finish();
+}
+
+void slots_are_on_their_way_to_a_shard_that_loses_two_copies() {
+  Bereft story;
+  Nodes sources;
+  for (unsigned shard = 1; shard < story.plan.shards; ++shard) sources.push_back(story.primary(shard));
+  const auto cut = story.network.impair(sources, {story.last}, {kLinkPackets});
+  ask(story, story.last, "RESHARD", R"({"shards": 6, "confirm": true})");
+  ASSERT_TRUE(story.run_until([&] { return story.record(0).incoming.has_value(); }, 20s));
+  const SlotSet slots = story.record(0).slots;
+  story.lose_two(Loss::kKill, 0s);
+  story.await_logger();
+  story.network.mend(cut);
+  story.run_for(5s);
+  if (story.record(0).slots != slots)
+    throw Violation{"slots move to one full copy", words(story, story.record(0))};
+  story.finish();
+}
+
+// The voters and the primary forget that it was ever named.
+void only_a_logger_keeps_its_latest_folder() {
+  Bereft story;
+  story.lose_two();
+  const auto cut = story.network.impair({story.last}, story.all(), {kLinkPackets});
+  story.run_for(3s);
+  for (const NodeNumber node : story.all()) story.back_up(node);
+  story.network.mend(cut);
+  story.await_logger();
+  story.run_for(2s);
+  const Nodes others = story.all_but({story.logger()});
+  story.lose(story.all(), Loss::kPowerCut);
+  for (const NodeNumber node : others) story.damage(node, World::Damage::kOlder);
+  story.records.voters_may_forget();
+  story.history.accept_loss(SlotSet::all() - story.record(0).slots, false);
+  story.regain(story.all(), Loss::kPowerCut);
+  story.network.impair({story.last, story.second}, story.all(), {kLinkPackets});  // So neither can splice.
+  story.run_for(5s);
+  story.network.mend_all();
+  story.run_for(5s);
+  story.read(story.last, 0);
 }
 
 }  // namespace quorate::sim

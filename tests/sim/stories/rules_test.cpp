@@ -547,6 +547,8 @@ const std::map<std::string, Telling> kStories{
     {"L4_gap", {a_copy_that_left_long_ago_meets_a_logger, "a stale read"}},
     {"L4_seal", {an_old_copy_deposes_a_primary_that_still_reaches_its_logger, kLostWrite}},
     {"L5_restarted", {a_logger_comes_back_on_an_older_folder, kLostWrite}},
+    {"L6_moves", {slots_are_on_their_way_to_a_shard_that_loses_two_copies, "slots move to one full copy"}},
+    {"R3_tails", {only_a_logger_keeps_its_latest_folder, kLostWrite}},
     {"S18_ends", {a_copy_that_was_once_eligible_has_missed_writes, kLostWrite}},
     {"S18_shown", {a_dropped_copy_comes_back_on_an_older_folder, kLostWrite}},
     {"S18_tenure", {a_dropped_copy_never_followed_the_primary_that_dropped_it, kLostWrite}},
