@@ -139,6 +139,14 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} has answered requests with TRYAGAIN or INDOUBT"
 
+      - alert: QuorateGatewayShedding
+        expr: |
+          increase(quorate_gateway_requests_shed_total[2m]) > 0
+            or (quorate_gateway_requests_shed_total unless quorate_gateway_requests_shed_total offset 2m)
+        labels: { severity: critical }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is overloaded, and sheds requests of the user {{ $labels.user }}"
+
       - alert: QuorateGatewayAdrift
         expr: quorate_gateway_ready == 0
         for: 1m

@@ -15,6 +15,7 @@ void expect(Call& call) {
   expectation.watched = take("watched");
   expectation.tells_of_messages = take("messages");
   expectation.large = take("large");
+  expectation.only_repeat = take("repeat");
   if (at + 1 < call.size() && call[at + 1].size() == sizeof(Turn) && take("turn"))
     expectation.turn = load<Turn>(call[at++].data());
   if (at + 1 < call.size() && take("trail") && !(expectation.trail = decoded<messaging::Trail>(call[at++])))

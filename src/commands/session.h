@@ -35,6 +35,7 @@ struct Expectation {
   bool watched = false;
   bool tells_of_messages = false;  // Its answer shows whether it may have published.
   bool large = false;              // Its reply may be of any size.
+  bool only_repeat = false;        // It is shed, unless it is a repeat under ONCE.
   bool in_force = false;           // The request is running.
 };
 

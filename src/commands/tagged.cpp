@@ -70,6 +70,11 @@ bool has_expected_scripts(const Executor::Parts& parts, const Session& session) 
          });
 }
 
+bool is_shed(Executor& executor, const Session& session, Prepared request) {
+  request.tag = nullptr;
+  return session.expectation && session.expectation->only_repeat && !executor.need(session, request).repeats;
+}
+
 // In the same entry as the request's effects.
 void cancel_fenced(Executor::Parts& parts, const Session& session, const Prepared& request) {
   if (!session.expectation) return;
@@ -102,7 +107,8 @@ constexpr Command kTaggedCommands[] = {
     {"gateway|cancel", 2, kTaggedFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -4, kTaggedFlags, Group::kConnection, kNoKeys, expect,
-     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [TURN turn] [TRAIL trail] [SLOTS ranges [recovery] | "
+     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [REPEAT] [TURN turn] [TRAIL trail] [SLOTS ranges "
+     "[recovery] | "
      "SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
@@ -176,6 +182,9 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (verdict == Verdict::kRepeat) {
     // It is stored anew, so that it leaves only once it is as safe as a write.
     out.append(stored->bytes);
+    executor.refused(session, request);
+  } else if (is_shed(executor, session, request)) {
+    resp::Writer(out).error(text_of(Reason::kOverloaded));
     executor.refused(session, request);
   } else if (!has_expected_scripts(parts, session)) {
     resp::Writer(out).error(discarded_error(text_of(Reason::kNoScript)));

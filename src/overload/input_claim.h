@@ -18,15 +18,16 @@ constexpr Duration time_to_move(std::size_t bytes) { return Duration(bytes / 102
 
 class InputClaim : public Claim {
  public:
-  InputClaim() : Claim(pressure) {}
+  // A connection that has come a long way without waiting is taken for a light one until its first turn.
+  explicit InputClaim(std::uint64_t position = 0) : Claim(pressure) {
+    if (position > kPastGreetings) turn /= 8;
+  }
 
   // It has to wait, with the input from `position` to `end`. One time is kept for a whole stretch, so its
   // oldest request may have waited twice as long as `since` says.
   void note_backlog(std::uint64_t position, std::uint64_t end, Instant now) {
-    const bool was_unread = unfinished && pressure.overflows() && pressure.is_open_loop();
-    if (position < dated_until_ || was_unread ||
-        (deep_ && now < pressure.active_at() + Scheduler::kShedAfter))
-      return;
+    const bool was_unread = unfinished && pressure.overflows() && kind == Kind::kClient;
+    if (position < dated_until_ || was_unread || (deep_ && now < pressure.active_at() + kShedAfter)) return;
     dated_until_ = end;
     since = now;
     deep_ = false;
@@ -35,15 +36,14 @@ class InputClaim : public Claim {
   void shed(std::uint64_t position, std::uint64_t end, Instant now) {
     shed_until_ = dated_until_ = end;
     deep_ = end - position > kReadAhead / 4;
+    note_heavy(now);
     pressure.note_shed(now);
     if (!deep_) pressure.note_caught_up();
   }
-  // For a turn that the scheduler has just given it. `arrived` gives the end of its input.
-  template <typename Arrived>
-  void begin_turn(const Scheduler& scheduler, std::uint64_t position, Arrived arrived, Instant now) {
-    if (!sheds(position))
-      scheduler.must_shed(*this, now) ? shed(position, arrived(), now) : void(deep_ = false);
-    if (sheds(position) && deep_) pressure.renew(now);
+  // For a turn that the scheduler has just given it, after any call of shed().
+  void begin_turn(std::uint64_t position, Instant now) {
+    deep_ &= sheds(position);
+    if (deep_) pressure.renew(now);
     pressure.note_served(now);
   }
   // A request that began in the refused stretch ends at `position`. The stretch never ends inside a request
@@ -58,12 +58,14 @@ class InputClaim : public Claim {
   bool take_narrowing(const Scheduler& scheduler) {
     return pressure.overflows() && scheduler.size() >= kManyClients && !std::exchange(narrowed_, true);
   }
+  std::uint64_t shed_until() const { return shed_until_; }
   bool sheds(std::uint64_t position) const { return position < shed_until_; }
 
   Pressure pressure;
 
  private:
   static constexpr std::size_t kManyClients = 8;
+  static constexpr std::uint64_t kPastGreetings = 1 << 10;
 
   bool narrowed_ = false;
   std::uint64_t dated_until_ = 0;

@@ -30,6 +30,14 @@ constexpr Duration kExcusedWhileShrinking = 1s;
 
 }  // namespace
 
+void Scheduler::for_each_claim(const auto& visit) const {
+  for (const auto& [name, user] : users_) {
+    for (const Claim::Lane* const lane : {&user.in_turn, &user.aside}) {
+      for (const auto& [order, claim] : *lane) visit(*claim);
+    }
+  }
+}
+
 void Scheduler::join(Claim& claim, std::string_view user, Instant now) {
   QUORATE_CHECK(!claim.is_waiting());
   const auto known = users_.find(user);
@@ -41,12 +49,23 @@ void Scheduler::join(Claim& claim, std::string_view user, Instant now) {
     claim.spent_ = 0us;
     claim.heavy_ &= now < claim.heavy_at_ + kHeavyFor;
   } else if (claim.spent_ >= std::min(kFairTime, kFairTimeOfAll / (std::int64_t(waiting_) + 1))) {
-    claim.heavy_ = true;
-    claim.heavy_at_ = now;
+    claim.note_heavy(now);
   }
   put(claim, queue, belongs_aside(claim, queue, now));
   ++waiting_;
   writers_ += claim.writes ? 1 : 0;
+}
+
+bool Scheduler::are_all_aside() const {
+  return std::ranges::all_of(users_, [](const auto& entry) { return entry.second.in_turn.empty(); });
+}
+
+Instant Scheduler::oldest_request() const {
+  Instant oldest = kNever;
+  for_each_claim([&](const Claim& claim) {
+    oldest = claim.pressure_.overflows() ? oldest : std::min(oldest, claim.since);
+  });
+  return oldest;
 }
 
 void Scheduler::leave(Claim& claim) {
@@ -131,9 +150,18 @@ void Scheduler::charge(Claim& claim, Duration took) {
     user.clock = std::min(user.clock, user.in_turn.begin()->first - took * kClockRate / 2);
 }
 
-bool Scheduler::must_shed(const Claim& claim, Instant now, Duration after) const {
-  if (claim.kind == Claim::Kind::kExempt || now < claim.since + after || !is_crowded(now)) return false;
-  return claim.kind == Claim::Kind::kGateway || (claim.heavy_ && claim.pressure_.is_open_loop());
+bool Scheduler::may_shed(const Claim& claim, Instant now) const {
+  return claim.kind != Claim::Kind::kExempt && claim.heavy_ && claim.pressure_.is_open_loop() &&
+         is_crowded(now);
+}
+
+std::vector<Claim*> Scheduler::take_overdue(Instant now) {
+  std::vector<Claim*> overdue;
+  for_each_claim([&](Claim& claim) {
+    if (must_shed(claim, now)) overdue.push_back(&claim);
+  });
+  for (Claim* const claim : overdue) leave(*claim);
+  return overdue;
 }
 
 // One that closes its end right behind its requests still wants them run.
@@ -177,16 +205,15 @@ void Scheduler::tend(Instant now) {
     for (auto next = user.aside.begin(); next != user.aside.end();) {
       if (Claim& claim = *next++->second; !belongs_aside(claim, user, now)) move(claim, false);
     }
-    for (const Claim::Lane* const lane : {&user.in_turn, &user.aside}) {
-      for (const auto& [order, claim] : *lane) {
-        backlog += claim->pressure_.backlog();
-        hidden += claim->pressure_.is_hidden(now) ? 1 : 0;
-        pushing += claim->kind == Claim::Kind::kGateway
-                       ? claim->unfinished || now >= claim->since + kSetAsideAfter
-                       : claim->heavy_ && claim->pressure_.is_suspect(now);
-      }
-    }
   }
+  for_each_claim([&](const Claim& claim) {
+    backlog += claim.pressure_.backlog();
+    hidden += claim.pressure_.is_hidden(now) ? 1 : 0;
+    const bool pushes = claim.kind == Claim::Kind::kGateway
+                            ? claim.unfinished || now >= claim.since + kSetAsideAfter
+                            : claim.heavy_ && claim.pressure_.is_suspect(now);
+    pushing += pushes ? 1 : 0;
+  });
   std::erase_if(users_, [](const auto& entry) { return entry.second.empty() && entry.second.turns == 0; });
   hidden_ = hidden;
   crowded_tendings_ = pushing >= kCrowd ? std::min(crowded_tendings_ + 1, kTendingsOfCrowd) : 0;

@@ -9,6 +9,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "overload/pressure.h"
 
@@ -16,6 +17,9 @@ namespace quorate::overload {
 
 // Once a client has had this long, others go first.
 inline constexpr Duration kTimePerTurn = 500us;
+
+// A request that has waited for less is not refused, unless its claim says otherwise.
+inline constexpr Duration kShedAfter = 200ms;
 
 class Scheduler;
 struct UserQueue;
@@ -25,7 +29,7 @@ class Claim {
  public:
   enum class Kind : std::uint8_t {
     kClient,
-    kGateway,  // A gateway's link. It is never set aside, and the gateway decides what a refusal means.
+    kGateway,  // A gateway's link. It is never set aside, and is an open loop while its gateway says so.
     kExempt,   // It is never set aside or refused.
   };
 
@@ -33,8 +37,12 @@ class Claim {
   Claim(const Claim&) = delete;
 
   bool is_waiting() const { return user_ != nullptr; }
+  // It waits because of its own backlog.
+  bool is_behind() const { return unfinished && heavy_; }
+  void note_heavy(Instant now) { heavy_ = true, heavy_at_ = now; }
 
   Kind kind = Kind::kClient;
+  Duration patience = kShedAfter;
   Instant since;                 // When its oldest request came.
   Duration turn = kTimePerTurn;  // What its next turn is expected to take.
   bool writes = false;           // Its next request does. It must not change while the claim waits.
@@ -73,11 +81,10 @@ struct UserQueue {
 
 class Scheduler {
  public:
-  // A request that has waited for less is never refused.
-  static constexpr Duration kShedAfter = 200ms;
-
   bool empty() const { return waiting_ == 0; }
   std::size_t size() const { return waiting_; }
+  bool are_all_aside() const;
+  Instant oldest_request() const;  // Of the clients whose input has all been read.
   // While writes are held, those who would write keep their places, and the others go past them.
   void hold_writes(bool held) { writes_held_ = held; }
   bool has_next() const { return waiting_ > (writes_held_ ? writers_ : 0); }
@@ -91,7 +98,12 @@ class Scheduler {
   void charge(Claim& claim, Duration took);
 
   // Whether what the client has sent so far is to be refused.
-  bool must_shed(const Claim& claim, Instant now, Duration after = kShedAfter) const;
+  bool must_shed(const Claim& claim, Instant now) const {
+    return now >= claim.since + claim.patience && may_shed(claim, now);
+  }
+  bool may_shed(const Claim& claim, Instant now) const;  // Once it has waited long enough.
+  // Takes all those that must be shed.
+  std::vector<Claim*> take_overdue(Instant now);
   // A waiting client has closed its end. True if it has given up, as others have, so that its requests need
   // not run.
   bool note_hang_up(const Claim& claim, Instant now);
@@ -107,6 +119,7 @@ class Scheduler {
 
  private:
   bool belongs_aside(const Claim& claim, const UserQueue& user, Instant now) const;
+  void for_each_claim(const auto& visit) const;
   Claim* choose_among(UserQueue& user, Instant now);
   static void put(Claim& claim, UserQueue& user, bool aside);
   static void move(Claim& claim, bool aside);

@@ -231,6 +231,7 @@ CASES = {
         {'gateway_requests_failed_total{outcome="refused"}': "5x60"},
         {'gateway_requests_failed_total{outcome="in-doubt"}': "0x57 1x3"},
     ),
+    "GatewayShedding": ({"gateway_requests_shed_total": "9x60"}, {"gateway_requests_shed_total": "0+9x60"}),
     "GatewayAdrift": ({"gateway_ready": "1x59 0"}, {"gateway_ready": "0x60"}),
 }
 

@@ -1,6 +1,5 @@
 """A flooded shard sheds the requests of open loops, and keeps every promise as it does."""
 
-import contextlib
 import itertools
 import queue
 import threading
@@ -23,12 +22,12 @@ def slow_push(key, value):
 @pytest.fixture
 def cluster(make_cluster):
     cluster = make_cluster(shards=1)
-    for user in USERS:
-        assert cluster.primary().call("ACL", "SETUSER", user, "on", ">secret", "~*", "&*", "+@all") == "OK"
+    for node, user in itertools.product(cluster.nodes, USERS):
+        assert node.call("ACL", "SETUSER", user, "on", ">secret", "~*", "&*", "+@all") == "OK"
     return cluster
 
 
-@pytest.fixture(params=["node"])
+@pytest.fixture(params=["node", "gateway"])
 def server(request, cluster):
     return cluster.add_gateway() if request.param == "gateway" else cluster.primary()
 
@@ -40,10 +39,10 @@ def log_in(server, user):
 
 
 class Flood:
-    """Each connection sends batch(key, number) at a steady pace, which is twice what the shard can run."""
+    """Each connection sends batch(key, number) at a steady pace, which is `load` times what the shard can run."""
 
-    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=8):
-        self.batch, self.period = batch, connections * 0.002
+    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=8, load=2.0):
+        self.batch, self.period = batch, connections * 0.004 / load
         self.connections = {f"list{n}": log_in(server, "flood") for n in range(connections)}
         self.replies = {key: [] for key in self.connections}  # A list for each batch.
         self.over = threading.Event()
@@ -166,3 +165,30 @@ def test_an_exempt_user_waits(cluster, server):
         assert flood.errors() == []
         assert cluster.primary().call("CONFIG", "SET", "never-shed", "other") == "OK"
         flood.wait_for_shedding()
+
+
+def test_a_failover_and_its_backlog_are_only_a_wait(cluster):
+    gateway, old = cluster.add_gateway(), cluster.primary()
+    with Flood(gateway, load=0.4) as clients:
+        wait_until(lambda: all(clients.replies.values()), "the first replies")
+        for node in cluster.nodes:
+            node.pause()
+        time.sleep(1)
+        for node in cluster.nodes:
+            node.kill() if node is old else node.resume()
+        cluster.wait_for_heir(0, old)
+        time.sleep(1)
+    assert clients.errors() == []
+
+
+def test_a_client_that_turns_its_replies_off_amid_refusals_is_closed(cluster):
+    def batch(key, n):
+        return [slow_push(key, n), (b"CLIENT", "REPLY", "SKIP"), ("SET", key + "quiet", n)]
+
+    class QuietFlood(Flood):
+        def read(self, key, sizes):
+            while sizes.get():
+                self.replies[key].append([self.connections[key].read()])
+
+    with pytest.raises(ConnectionError), QuietFlood(cluster.primary(), batch) as flood:
+        wait_until(lambda: any(task.done() for task in flood.tasks), "a connection to be closed", 20)

@@ -29,7 +29,8 @@ Command& Call::blank() const {
   const bool publishes = command.has(commands::kPublishes);
   request.publishes = publishes;
   request.runs_others = command.has(commands::kRunsOthers);
-  request.may_only_read = command.keys.inner_at != 0;
+  request.may_only_read = request.has_once = command.keys.inner_at != 0;
+  request.only_if_repeat = only_if_repeat;
   request.kind = command.has(commands::kWrite) || publishes ? kWrite
                  : command.has(commands::kRunsOthers)       ? kScriptedRead
                                                             : kRead;

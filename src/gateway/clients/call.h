@@ -34,6 +34,7 @@ struct Call {
   Instant now;
   resp::Writer& reply;
   bool put_off = false;  // The handler runs again when the client's wait is over.
+  bool only_if_repeat = false;
 
   std::size_t size() const { return args.size(); }
   std::string_view operator[](std::size_t index) const { return args[index]; }

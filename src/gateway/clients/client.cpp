@@ -15,6 +15,7 @@ std::size_t Client::on_input(std::string_view bytes) { return clients.read(*this
 void Client::on_end_of_input() {
   input_ended = true;
   clients.parts().forwarder.hurry(*this);
+  clients.turns().note_hang_up(*this, clients.parts().dialler.host.now());
   clients.look_again(*this);
   // Its wait must end at once, or the node would hand the next element to a client that has gone.
   clients.parts().forwarder.unblock(*this);
@@ -45,7 +46,7 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
   // Its library then connects again, with the password that it has by now.
   closing |= denied;
   clients.count(*this);
-  if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);
+  if (needs_looks() || socket == nullptr) clients.look_again(*this);
 }
 
 bool Client::has_room_for(Ticket ticket, std::size_t reply_bytes) const {
@@ -55,6 +56,10 @@ bool Client::has_room_for(Ticket ticket, std::size_t reply_bytes) const {
 void Client::on_write_failed(Ticket ticket, bool in_doubt) {
   unaware_of_doubt = in_doubt || (unaware_of_doubt && (untold_failure || position < unaware_until));
   untold_failure = std::max(untold_failure.value_or(0), ticket);
+}
+
+bool Client::consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) {
+  return clients.turns().consents_to_shedding(*this, shard, requests, now);
 }
 
 void Client::extend_unawareness() {

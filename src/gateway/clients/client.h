@@ -14,6 +14,7 @@
 #include "gateway/clients/script_text.h"
 #include "gateway/clients/subscriber.h"
 #include "gateway/forwarding/origin.h"
+#include "overload/input_claim.h"
 #include "resp/request_parser.h"
 
 namespace quorate::gateway {
@@ -35,6 +36,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   enum class Wait : std::uint8_t {
     kNone,
     kRoom,     // It has too much in flight.
+    kTurn,     // At the gateway's thread, or at a shard that is behind.
     kQuiet,    // Until all that it has sent is answered.
     kReader,   // It has too much output unsent.
     kRecords,  // All clients together have too many requests under way for one with many parts.
@@ -54,6 +56,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool writes = false;
     bool surely_writes = false;  // A ONCE may turn out to be a repeat.
     Publishes publishes = Publishes::kNo;
+    bool has_once = false;
     bool rejected = false;
     bool cross_slot = false;
     std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
@@ -66,6 +69,19 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool failed = false;
     std::string versions;  // A GATEWAY SINCE for each that has been answered, encoded.
     std::uint32_t version_count = 0;
+  };
+  // What Turns knows of a client that has had to wait for one.
+  struct Claim : overload::InputClaim {
+    explicit Claim(Client& client) : InputClaim(client.position), client(client) {}
+
+    Client& client;
+    overload::Scheduler* queue = nullptr;  // While it waits.
+    // Of the stretch of input that is being refused. With no shard, the gateway itself is overloaded.
+    SlotSet refused_slots;
+    ShardIndex refused_shard = kNoShard;
+    std::uint64_t refused_by_gateway = 0;  // Not yet counted.
+    Instant spread_at = Instant::min();    // When such a stretch last had a request for another shard.
+    bool gave_up = false;
   };
   // A command for every shard.
   struct FanOut {
@@ -97,6 +113,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool is_amid_commands() const {
     return transaction || watches || candidate || fan_out || confirming || stream_ids;
   }
+  bool needs_looks() const { return (wait != Wait::kNone && wait != Wait::kTurn) || closing; }
+  bool is_being_shed() const { return claim && claim->sheds(position); }
   std::size_t memory() const;
   void extend_unawareness();
 
@@ -111,6 +129,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     return socket == nullptr || socket->peer_has_closed(idle);
   }
   void on_write_failed(Ticket ticket, bool in_doubt) override;
+  bool consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;
   void on_subscription_broken() override;
@@ -120,6 +139,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   const Endpoints endpoints;
   ReplyQueue replies;
   resp::RequestParser parser;
+  std::unique_ptr<Claim> claim;
   Wait wait = Wait::kNone;
   bool listed = false;       // For a look in the next turn.
   bool closing = false;      // It is closed once it has its replies.

@@ -102,6 +102,8 @@ bool Clients::wait_is_over(Client& client) {
   switch (client.wait) {
     case Wait::kRoom:
       return has_room(client);
+    case Wait::kTurn:
+      return false;
     case Wait::kQuiet:
       return client.quiet();
     case Wait::kReader:
@@ -137,19 +139,23 @@ Instant Clients::turn(Instant now) {
     look_at(*client);
   }
   looking_.clear();
-  return more_to_do_ ? now : due;
+  const Instant turn_due = turns_.turn(now);
+  return more_to_do_ ? now : std::min(due, turn_due);
+}
+
+void Clients::go_on(Client& client) {
+  client.wait = Wait::kNone;
+  client.blocking = false;
+  client.read_on_from = kNever;
+  client.socket->pause_input(draining_);
+  client.socket->offer_input();
+  more_to_do_ |= client.wait == Wait::kVerdict;  // Its check has yet to start.
+  if (client.input_ended) look_again(client);
 }
 
 void Clients::look_at(Client& client) {
   if (client.doomed) close(client);
-  if (client.socket != nullptr && client.wait != Wait::kNone && wait_is_over(client)) {
-    client.wait = Wait::kNone;
-    client.blocking = false;
-    client.read_on_from = kNever;
-    client.socket->pause_input(draining_);
-    client.socket->offer_input();
-    more_to_do_ |= client.wait == Wait::kVerdict;  // Its check has yet to start.
-  }
+  if (client.socket != nullptr && client.wait != Wait::kNone && wait_is_over(client)) go_on(client);
   if (client.input_ended && client.wait == Wait::kNone) client.closing = true;
   if (client.socket != nullptr && client.closing && client.replies.size() == 0) {
     std::exchange(client.socket, nullptr)->finish();
@@ -176,6 +182,7 @@ void Clients::close(Client& client) {
   if (std::exchange(client.closed, true)) return;
   if (client.socket != nullptr) std::exchange(client.socket, nullptr)->drop();
   uncount(client);
+  Turns::leave(client);
   client.replies.detach();
   client.transaction.reset();
   client.subscribing.reset();

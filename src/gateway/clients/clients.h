@@ -6,6 +6,7 @@
 
 #include "base/connection_quota.h"
 #include "gateway/clients/call.h"
+#include "gateway/clients/turns.h"
 
 namespace quorate::gateway {
 
@@ -29,11 +30,13 @@ class Clients {
   std::size_t open() const { return open_; }  // Not counting those on trial.
   std::size_t memory() const { return memory_; }
   Parts& parts() { return parts_; }
+  Turns& turns() { return turns_; }
 
   // For a client's callbacks and handlers.
   std::size_t read(Client& client, std::string_view input);
   bool has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const;
   bool has_room_for_records() const { return parts_.forwarder.record_bytes() < options_.memory / 4; }
+  void go_on(Client& client);  // Its wait is over.
   void look_again(Client& client);
   void count(Client& client, std::size_t unread = 0);
   // For one whose login was accepted. If it is on trial and cannot be admitted, it is closed after its next
@@ -75,6 +78,7 @@ class Clients {
 
   Parts parts_;
   const Options& options_;
+  Turns turns_{parts_};
   std::vector<Rule> rules_;  // By command id.
   ById clients_;
   std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.

@@ -10,9 +10,8 @@ namespace {
 
 using Status = resp::RequestParser::Status;
 using Wait = Client::Wait;
+using overload::kReadAhead;
 
-// With this much input waiting, the socket is left unread, which slows the client down.
-constexpr std::size_t kReadAhead = 1 << 20;
 // A node takes this many, and a tag is two of them.
 constexpr std::size_t kMaxArguments = (1 << 20) - 2;
 
@@ -51,11 +50,13 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   std::string_view left = input;
   client.position = client.socket->position_after(0);
   client.extend_unawareness();
+  turns_.begin_reading(client, input, now);
   while (!left.empty() && !client.closing && !client.doomed && client.wait == Wait::kNone &&
          !must_wait(client)) {
     const Status status =
         client.parser.parse(left, is_stranger(client) ? resp::kStrangerLimits : limits, request_);
-    if (status == Status::kIncomplete) break;
+    if (status == Status::kIncomplete || (status == Status::kComplete && turns_.must_yield(client))) break;
+    const bool being_shed = client.is_being_shed();
     if (status == Status::kMalformed) {
       resp::Writer(own_reply_).error(request_.error);
       client.closing = true;
@@ -66,13 +67,15 @@ std::size_t Clients::read(Client& client, std::string_view input) {
     }
     left.remove_prefix(status == Status::kComplete ? request_.size : 0);
     client.position = client.socket->position_after(input.size() - left.size());
+    turns_.note_request(client, request_.size, being_shed);
     if (own_reply_.empty()) continue;
     client.replies.append(own_reply_.view());
     own_reply_.capacity() > kReadAhead ? own_reply_.release() : own_reply_.clear();
   }
   parts_.forwarder.send_submitted(now);
+  turns_.end_reading(client, left.size(), now);
   if (client.closing || client.doomed) left = {};
-  if (client.wait != Wait::kNone || client.closing) look_again(client);
+  if (client.needs_looks()) look_again(client);
   // One that does not read is still read, since many write a whole pipeline before they read any reply.
   if (client.wait != Wait::kNone && !is_slow_reader(client) && now < client.read_on_from &&
       left.size() > kReadAhead)
@@ -147,6 +150,7 @@ void Clients::dispatch(Call& call) {
                     command.name));
   }
   if ((rule.flags & Rule::kAfterOthers) != 0 && !call.await_quiet()) return;
+  if (!turns_.admits(call)) return;
   rule.handler(call);
   if ((rule.flags & Rule::kAlone) != 0 && !call.put_off) call.run_alone();
 }

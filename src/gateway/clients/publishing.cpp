@@ -58,7 +58,7 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
   const bool waits = !follows && !await_quiet();
   client.held_back = waits ? std::optional(slot) : std::nullopt;
   if (waits) return false;
-  if (publishes == Publishes::kPerhaps || client.position >= client.unaware_until)
+  if (publishes == Publishes::kPerhaps || only_if_repeat || client.position >= client.unaware_until)
     return await_delivery(*this, route);
   fail(client.unaware_of_doubt
            ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"

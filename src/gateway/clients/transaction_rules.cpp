@@ -115,6 +115,7 @@ void exec(Call& call) {
                        ? Command::Kind::kWrite
                        : Command::Kind::kScriptedRead;
     request.may_only_read = !transaction.surely_writes;
+    request.has_once = transaction.has_once;
     request.publishes = transaction.publishes == Publishes::kYes;
     if (transaction.publishes != Publishes::kNo) request.route = Command::kByKeys;
     request.preamble = std::move(transaction.commands);
@@ -163,6 +164,7 @@ void enqueue(Call& call) {
   if (publishes) transaction.publishes = Publishes::kYes;
   transaction.writes |= call.command.has(commands::kWrite) || publishes;
   transaction.surely_writes |= call.command.has(commands::kWrite) && call.command.keys.inner_at == 0;
+  transaction.has_once |= call.command.keys.inner_at != 0;
   append_to_transaction(call);
   ++transaction.count;
   call.reply.simple("QUEUED");

@@ -11,7 +11,6 @@ constexpr Duration kFetchEvery = 2s;
 constexpr Duration kFetchWhenSuspicious = 200ms;
 constexpr Duration kFetchPatience = 2s;
 constexpr Duration kLongerThanFailover = 1s;
-constexpr Duration kBusyFor = 3s;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kLongestBackoff = 1s;
 
@@ -147,7 +146,7 @@ void Directory::take(Watch& link, std::string_view bytes) {
   const std::vector<resp::Reply>& fields = reply.elements;
   if (reply.type == resp::Type::kPush) {
     if (fields.empty()) return;
-    if (fields[0].text == "busy") dialler_.busy_until[link.node()] = link.heard_at() + kBusyFor;
+    if (fields[0].text == "busy") dialler_.busy_until[link.node()] = link.heard_at() + Dialler::kBusyFor;
     if (fields[0].text == "nodes") refresh();
     if (fields.size() < 2 || fields[0].text != "shard") return;
     ++dialler_.stats.map_pushes;

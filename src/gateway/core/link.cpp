@@ -50,9 +50,11 @@ std::string_view Dialler::check_cluster(const FetchedMap& map) {
   return "";
 }
 
-bool Dialler::is_busy(const Address& node) const {
+bool Dialler::is_busy(const Address& node) const { return host.now() < said_busy_at(node) + kBusyFor; }
+
+Instant Dialler::said_busy_at(const Address& node) const {
   const auto found = busy_until.find(node);
-  return found != busy_until.end() && host.now() < found->second;
+  return found != busy_until.end() ? found->second - kBusyFor : Instant::min();
 }
 
 bool Dialler::is_crowded(const Address& node) const {

@@ -58,6 +58,8 @@ struct Dialler {
   // Whether the node has lately said that its clients queue, so that it may be long in getting to any one
   // link.
   bool is_busy(const Address& node) const;
+  Instant said_busy_at(const Address& node) const;
+  static constexpr Duration kBusyFor = 3s;
   // So many links are being opened to the node that a further private one must wait. Handshakes cost both
   // sides.
   bool is_crowded(const Address& node) const;
@@ -109,6 +111,7 @@ class Link : SocketUser {
   ProtocolLevel level() const { return level_; }
   // For the error reply that on_reply() has been given: the node's code for it, or else what its words say.
   resp::Reason reason_of(std::string_view reply) const { return code_ ? *code_ : resp::reason_of(reply); }
+  bool has_code() const { return code_.has_value(); }  // No script can have made the error up.
   // When the node last sent anything, or else when the link was dialled.
   Instant heard_at() const { return heard_at_; }
 

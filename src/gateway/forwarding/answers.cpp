@@ -14,6 +14,7 @@ using resp::Reason;
 
 // A blocking command that a node has held for this long was in no trouble there.
 constexpr Duration kBlockedInPeace = 2s;
+constexpr Duration kOutage = 50ms;  // Shorter trouble leaves no backlog to speak of.
 
 bool is_null(std::string_view reply) { return reply == "*-1\r\n" || reply == "$-1\r\n" || reply == "_\r\n"; }
 
@@ -86,10 +87,17 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
   link.queue_error.clear();
   link.preamble_replies = 0;
   link.in_flight.pop_front();
+  link.request_bytes -= request.command().size();
   link.large_bytes -= request.large_reply.bytes;
   if (request.large_reply.bytes > 0) parts_.room.nudge();
 
   const Reason reason = failed ? link.reason_of(reply) : Reason::kOther;
+  if ((std::exchange(link.was_silent, false) || now - kOutage > request.trouble.since) && !failed &&
+      link.shared) [[unlikely]]
+    parts_.loads.excuse(now);
+  if (reason == Reason::kOverloaded && link.has_code()) return take_shedding(request, link, now);
+  if (link.shared && (link.last_cost || !parts_.loads.empty()))
+    Loads::note_reply(link, request, reply.size());
   if (link.shared && reason == Reason::kLarge) {
     link.served_at = now;
     request.origin->pace.put_off(request, number_in<std::size_t>(reply).value_or(1));
@@ -222,6 +230,18 @@ void Answers::take_offer(Request& request, DataLink& link, Instant now) {
   if (link.ready() && link.in_flight.empty()) parts_.pool.end_wait(link);
 }
 
+// The shard works, so this is no trouble. Sender::pass_on_shedding decides once those behind it are back too.
+void Answers::take_shedding(Request& request, DataLink& link, Instant now) {
+  link.served_at = now;
+  request.take_back();
+  request.trouble.since = kNever;
+  request.error = Reason::kOverloaded;
+  request.origin->pace.start_again();
+  Request* const later = request.later;
+  if (request.earlier == nullptr && parts_.sender.meet(Obstacle::kBacklog, request, now))
+    parts_.sender.advance(later, now);
+}
+
 void Answers::take_refusal(Request& request, const DataLink& link, resp::Refusal refusal, Instant now) {
   const Command& command = request.command();
   const Reason reason = refusal.reason;
@@ -278,6 +298,7 @@ void Answers::on_link_lost(DataLink& link, std::string_view why) {
   const Instant now = parts_.dialler.host.now();
   const resp::Refusal error =
       try_again(fmt::format("The gateway lost its link to {}: {}", link.node().text(), why));
+  if (link.shared && !QUORATE_BROKEN("shed_in_doubt")) parts_.loads.excuse(now);
   for (Request* const request : link.in_flight) lose(*request, link, error, now);
   blame_first(link);
   link.in_flight.clear();

@@ -1,6 +1,7 @@
 // What a node's answer means for its request, and what a link means that breaks before the answer comes.
 #pragma once
 
+#include "gateway/forwarding/loads.h"
 #include "gateway/forwarding/reply_releases.h"
 #include "gateway/forwarding/sender.h"
 
@@ -18,6 +19,7 @@ class Answers final : public LinkPool::User {
     WaitingRoom& room;
     ReplyReleases& releases;
     Sender& sender;
+    Loads& loads;
   };
 
   explicit Answers(const Parts& parts) : parts_(parts), map_(parts.map) {}
@@ -25,6 +27,9 @@ class Answers final : public LinkPool::User {
  private:
   void on_link_ready() override { parts_.room.nudge(); }
   void on_reply(DataLink& link, std::string_view reply) override;
+  void on_notice(DataLink& link, const resp::LoadNotice& notice) override {
+    parts_.loads.take_notice(link, notice);
+  }
   void on_link_lost(DataLink& link, std::string_view why) override;
 
   void take_preamble_reply(Request& request, DataLink& link, std::string_view reply);
@@ -34,6 +39,7 @@ class Answers final : public LinkPool::User {
   void note_write(const Request& request, std::string_view reply) const;
   void poll_again(Request& request, std::int64_t number, Instant now);
   void take_offer(Request& request, DataLink& link, Instant now);
+  void take_shedding(Request& request, DataLink& link, Instant now);
   void take_refusal(Request& request, const DataLink& link, resp::Refusal refusal, Instant now);
   void lose(Request& request, const DataLink& link, const resp::Refusal& error, Instant now);
 

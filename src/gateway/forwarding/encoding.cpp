@@ -17,6 +17,7 @@ std::vector<std::string_view> switches_of(const Request& request) {
     words.emplace_back("WATCHED");
   if (command.route == Command::kByKeys) words.emplace_back("MESSAGES");
   if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
+  if (command.only_if_repeat) words.emplace_back("REPEAT");
   if (const commands::Turn& turn = request.origin->order.turn(); command.route != Command::kNoRoute)
     words.insert(words.end(), {"TURN", {reinterpret_cast<const char*>(&turn), sizeof turn}});
   if (const std::string_view trail = request.origin->order.trail();

@@ -31,13 +31,15 @@ Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory
       map_(map),
       tags_(dialler, map),
       health_(dialler, map, directory),
-      answers_({dialler, map, directory, pool_, tags_, health_, room_, releases_, sender_}),
+      loads_(dialler, map),
+      answers_({dialler, map, directory, pool_, tags_, health_, room_, releases_, sender_, loads_}),
       pool_(dialler, map, answers_),
       paths_(dialler, map, pool_),
       silences_(dialler, map, directory, pool_),
       releases_(pool_, dialler.options.release_after_bytes),
       formers_(pool_, map),
-      sender_({dialler, map, directory, pool_, requests_, tags_, health_, room_, formers_, next_tending_}) {}
+      sender_({dialler, map, directory, pool_, requests_, tags_, health_, room_, loads_, formers_,
+               next_tending_}) {}
 
 void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol) {
   QUORATE_CHECK(origin.requests() == 0);
@@ -116,6 +118,7 @@ void Forwarder::abandon(Origin& origin) {
 
 Instant Forwarder::turn(Instant now) {
   if (health_.is_behind_map()) follow_map(now);
+  loads_.turn(now);
   if (now >= next_tending_) tend(now);
   paths_.replace_stalled_links();
   if (now >= room_.due()) room_.release(now, [&](Request& request) { sender_.advance(&request, now); });

@@ -38,6 +38,7 @@ class Forwarder {
   // freed.
   void abandon(Origin& origin);
 
+  Loads& loads() { return loads_; }
   // Its own records of the requests under way.
   std::size_t record_bytes() const { return requests_.bytes_in_use(); }
   std::size_t waiting() const { return room_.size(); }
@@ -57,6 +58,7 @@ class Forwarder {
   WaitingRoom room_;
   Tags tags_;
   HealthRecords health_;
+  Loads loads_;
   Answers answers_;
   LinkPool pool_;
   Paths paths_;

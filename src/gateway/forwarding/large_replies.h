@@ -21,6 +21,8 @@ class ReplyPace {
     reply_size_ = std::max(bytes, reply_size_ - reply_size_ / 8);
     answered_at_ = now;
   }
+  // A node has shed one of its requests, so those behind it have gone in vain too.
+  void start_again() { small_replies_ = 0; }
   // A node has answered LARGE.
   void put_off(Request& request, std::size_t bytes);
 

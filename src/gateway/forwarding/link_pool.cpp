@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/testing.h"
 #include "base/prefetch.h"
+#include "base/testing.h"
+#include "gateway/forwarding/loads.h"
 
 namespace quorate::gateway {
 namespace {
@@ -57,6 +58,10 @@ void DataLink::on_ready() {
 
 void DataLink::on_reply(std::string_view reply) {
   looks_unacknowledged = 0;
+  if (exempt) profile_.exempt_at = heard_at();
+  if (reply.starts_with('>') && shared) [[unlikely]] {
+    if (const auto notice = resp::LoadNotice::parse(reply)) return pool_.user_.on_notice(*this, *notice);
+  }
   if (std::exchange(limiting_, false)) return;
   if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
   if (!std::exchange(cleaning, false) || reply.starts_with('-'))
@@ -69,6 +74,10 @@ void DataLink::on_lost(std::string_view why, bool denied) {
   if (denied) profile_.login->judged_at = Instant::min();
   if (!greeted) pool_.fail_dial(*this, why, denied);
   pool_.drop(*this, why);
+}
+
+bool NodeLinks::uses_bypass(Instant now) const {
+  return bypass != nullptr && bypass->greeted && now <= writes_held_at + kKeepBypass;
 }
 
 Profile& LinkPool::join(const std::shared_ptr<Login>& login, resp::Protocol protocol) {
@@ -106,8 +115,7 @@ DataLink* LinkPool::shared_link(Profile& profile, NodeLinks& links, Instant now)
 
 DataLink* LinkPool::quickest_link(Profile& profile, NodeLinks& links, bool plain_read, Instant now) {
   look_for_held_writes(profile, links, now);
-  if (!plain_read || links.bypass == nullptr || !links.bypass->greeted ||
-      now > links.writes_held_at + kKeepBypass) [[likely]]
+  if (!plain_read || !links.uses_bypass(now)) [[likely]]
     return shared_link(profile, links, now);
   QUORATE_PROBE("a read passes a gateway's held writes");
   return links.bypass;
@@ -246,6 +254,7 @@ void LinkPool::tend(Instant now) {
   }
   for (auto next = links_.begin(); next != links_.end();) {
     DataLink& link = **next++;
+    if (link.exempt && !link.in_flight.empty()) link.profile().exempt_at = now;
     if (link.slow_to_greet(now)) {
       fail_dial(link, "it does not answer", false);
       remove(link);
@@ -259,7 +268,10 @@ void LinkPool::tend(Instant now) {
     for (auto& [node, links] : profile.nodes) look_for_held_writes(profile, links, now);
     std::erase_if(profile.nodes, [&](const auto& entry) {
       const NodeLinks& links = entry.second;
-      if (links.count > 0 || now <= links.wanted_at + kKeepUnwanted) return false;
+      const auto is_its = [&](const Load* load) { return load != nullptr && &load->links == &links; };
+      if (links.count > 0 || std::ranges::any_of(profile.loads, is_its) ||
+          now <= links.wanted_at + kKeepUnwanted)
+        return false;
       for (Profile::Route& route : profile.routes) {
         if (route.primary == &links) route = {.used = route.used};
       }

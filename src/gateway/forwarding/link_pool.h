@@ -10,16 +10,19 @@
 #include "gateway/forwarding/errors.h"
 #include "gateway/forwarding/origin.h"
 #include "gateway/forwarding/timing.h"
+#include "resp/load_notice.h"
 
 namespace quorate::gateway {
 
 class LinkPool;
+struct Load;
 struct NodeLinks;
 
 class DataLink final : public Link {
  public:
   DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Address& node, bool shared);
 
+  Profile& profile() const { return profile_; }
   bool is_served(Instant now) const { return now < served_at + kSilenceOfSickShard; }
 
   NodeLinks& links;
@@ -29,6 +32,7 @@ class DataLink final : public Link {
   std::string queue_error;              // The last of them, if it refused a command of a transaction.
   bool stalled = false;                 // The gateway gives it up, since it has long brought no final reply.
   bool broken = false;                  // It was not the gateway that closed it.
+  bool was_silent = false;              // It has owed a reply for suspiciously long.
   bool cleaning = false;                // It awaits the reply to UNWATCH.
   ShardIndex shard = kNoShard;          // That its last request was for.
   Instant busy_since;                   // Or idle since, if it is.
@@ -37,9 +41,13 @@ class DataLink final : public Link {
   Instant held_up_at = Instant::min();  // The last refusal before that final reply.
   std::size_t unsent_seen = 0;          // At the last tending.
   Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
+  std::size_t request_bytes = 0;        // In flight.
   std::size_t large_bytes = 0;          // Of the large replies that it owes.
   unsigned looks_unacknowledged = 0;    // In a row, by Paths.
   bool greeted = false;
+  bool exempt = false;  // Its node has said that its user is never shed.
+  std::shared_ptr<overload::RequestCost>
+      last_cost;  // Of the client that got its last reply, while it is behind.
   std::list<std::unique_ptr<DataLink>>::iterator place;
 
  private:
@@ -55,6 +63,19 @@ class DataLink final : public Link {
 
 // One profile's links to one node.
 struct NodeLinks {
+  bool uses_bypass(Instant now) const;
+  // These two cover both shared links.
+  std::size_t shared_requests() const {
+    return (shared != nullptr ? shared->in_flight.size() : 0) +
+           (bypass != nullptr ? bypass->in_flight.size() : 0);
+  }
+  Instant heard_at() const {
+    if (bypass == nullptr || !bypass->greeted) return shared->heard_at();
+    const auto [early, late] = std::minmax(
+        {shared, bypass}, [](const DataLink* a, const DataLink* b) { return a->heard_at() < b->heard_at(); });
+    return early->in_flight.empty() ? late->heard_at() : std::max(early->heard_at(), early->busy_since);
+  }
+
   Address node;
   DataLink* shared = nullptr;
   DataLink* bypass = nullptr;  // A second shared one, for reads, while the node has lately held up writes.
@@ -86,6 +107,8 @@ struct Profile {
   std::vector<std::shared_ptr<Session>> sessions;
   std::vector<std::shared_ptr<Session>> free_sessions;  // For private links.
   std::map<Address, NodeLinks> nodes;
+  std::vector<Load*> loads;            // By shard.
+  Instant exempt_at = Instant::min();  // When an exempt link was last in use. Idle ones hear of no change.
 };
 
 class LinkPool {
@@ -94,6 +117,7 @@ class LinkPool {
    public:
     virtual void on_link_ready() = 0;
     virtual void on_reply(DataLink& link, std::string_view reply) = 0;
+    virtual void on_notice(DataLink& link, const resp::LoadNotice& notice) = 0;
     // It is closed, and its object lasts until the next turn.
     virtual void on_link_lost(DataLink& link, std::string_view why) = 0;
 

@@ -4,6 +4,7 @@
 #include "gateway/forwarding/client_order.h"
 #include "gateway/forwarding/large_replies.h"
 #include "gateway/forwarding/written_shards.h"
+#include "overload/window.h"
 
 namespace quorate::gateway {
 
@@ -37,6 +38,11 @@ class Origin {
   virtual bool has_hung_up(Duration /*idle*/) const { return false; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
+  // The shard has shed so many of its requests. If true, they are refused, and so is all that it has sent for
+  // that shard since. Otherwise they are sent again.
+  virtual bool consents_to_shedding(ShardIndex /*shard*/, std::size_t /*requests*/, Instant /*now*/) {
+    return false;
+  }
 
   std::size_t requests() const { return requests_; }
   std::size_t request_bytes() const { return request_bytes_; }
@@ -55,6 +61,7 @@ class Origin {
   Ending ending;
   Borrowed borrowed;
   WrittenShards written_shards;
+  std::shared_ptr<overload::RequestCost> cost;  // Null until it has used a shard that is behind.
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
   bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.

@@ -23,10 +23,11 @@ struct Waiting {
 // It is among a link's requests in flight.
 struct Sent {
   DataLink* link = nullptr;
-  std::size_t cancels = 0;  // How many of its client's pending cancels it named.
-  bool expects = false;     // GATEWAY EXPECT went before it.
-  bool understood = false;  // The node has accepted that expectation.
-  bool overtaken = false;   // Since it was sent, an earlier request has had to go again.
+  std::uint32_t cancels = 0;  // How many of its client's pending cancels it named.
+  bool expects = false;       // GATEWAY EXPECT went before it.
+  std::uint32_t ahead = 0;    // How many requests were in flight before it.
+  bool understood = false;    // The node has accepted that expectation.
+  bool overtaken = false;     // Since it was sent, an earlier request has had to go again.
 };
 using Attempt = std::variant<Behind, Waiting, Sent>;
 

@@ -57,6 +57,8 @@ bool Sender::try_send(Request& request, Instant now) {
   const ShardIndex shard = shard_for(request);
   if (request.trouble.broken_by) count_death(request);
   if (request.earlier != nullptr) return try_to_follow(request, shard, now);
+  if (request.error.reason == resp::Reason::kOverloaded) [[unlikely]]
+    pass_on_shedding(request, shard, now);
   if (request.origin->ending.gone || request.trouble.hopeless) return meet(Obstacle::kFinal, request, now);
   if (must_not_run(request, shard)) {
     if (!request.in_doubt() || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request, now), true;
@@ -72,6 +74,28 @@ bool Sender::try_send(Request& request, Instant now) {
   if (command.pinned_shard != kNoShard) return command.pinned_shard;
   // Only the shard that may have run it can say so.
   return request.in_doubt() ? request.last_send.shard : map_.home();
+}
+
+// The client gets a node's refusal only if its whole chain can be refused. A ONCE may be a repeat, and a
+// command with several parts may have run elsewhere.
+void Sender::pass_on_shedding(Request& first, ShardIndex shard, Instant now) const {
+  if (first.trouble.hopeless) return;
+  first.error = {};
+  std::size_t count = 0;
+  for (const Request* each = &first; each != nullptr; each = each->later, ++count) {
+    const Command& command = each->command();
+    if ((each->in_doubt() && !QUORATE_BROKEN("shed_in_doubt")) || !each->is_behind() || command.has_once ||
+        (command.part != 0 && !command.runs_others))
+      return;
+  }
+  if (shard != first.last_send.shard || map_[shard].state != Shard::State::kServing ||
+      !first.origin->consents_to_shedding(shard, count, now))
+    return;
+  QUORATE_PROBE("a gateway passes a node's shedding on");
+  for (Request* each = &first; each != nullptr; each = QUORATE_BROKEN("shed_chain") ? nullptr : each->later) {
+    each->trouble.hopeless = true;
+    each->error = resp::Reason::kOverloaded;
+  }
 }
 
 // A node has died if it closed the link, and its shard has then gone on without it.
@@ -225,7 +249,8 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
       true, shard, request.session ? request.session->floor() : 0, map_.era(), map_[shard].epoch, now};
   const bool cancels = request.session && !origin.order.cancels.empty() && !QUORATE_BROKEN("N7_fence");
   const std::size_t named = cancels ? origin.order.cancels.due_before(command.slot, shard, map_).size() : 0;
-  request.attempt = Sent{&link, named, named > 0 || has_expectation(request)};
+  request.attempt = Sent{&link, static_cast<std::uint32_t>(named), named > 0 || has_expectation(request),
+                         static_cast<std::uint32_t>(link.links.shared_requests())};
   if (command.route != Command::kNoRoute) {
     const std::uint64_t publisher = (std::hash<std::string>()(parts_.dialler.gateway_id) + 2 * origin.id) | 1;
     origin.order.take_turn(command.ticket, link.number(), publisher);
@@ -239,6 +264,8 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   if (link.in_flight.empty()) link.busy_since = now;
   link.in_flight.push_back(&request);
   link.large_bytes += request.large_reply.bytes;
+  if ((link.request_bytes += command.size()) > Loads::kManyBytes && link.shared) [[unlikely]]
+    parts_.loads.limit(link, now);
   encode(request, map_, now, options_.longest_block, link.output());
   link.flush();
 }
@@ -290,7 +317,7 @@ bool Sender::carry_out(const Decision& decision, Request& request, Instant now) 
   if (const WaitUntil* const wait = std::get_if<WaitUntil>(&decision.action)) parts_.room.add(request, *wait);
   const Refuse* const refuse = std::get_if<Refuse>(&decision.action);
   if (refuse == nullptr) return false;
-  if (*refuse == Refuse::kAsOverloaded) request.error = try_again("The shard is overloaded");
+  if (*refuse == Refuse::kAsOverloaded) request.error = resp::Reason::kOverloaded;
   give_up(request, now);
   return true;
 }
@@ -315,7 +342,9 @@ void Sender::give_up(Request& request, Instant now) {
   if (request.writes() && (command.runs_others || !command.publishes))
     origin.on_write_failed(command.ticket, request.in_doubt());
   Stats& stats = parts_.dialler.stats;
-  if (!origin.is_internal && !command.hasty)
+  const bool shed =
+      request.trouble.hopeless && error.reason == resp::Reason::kOverloaded;  // Its node counts it.
+  if (!origin.is_internal && !command.hasty && !shed)
     ++(now >= origin.ending.patient_until ? stats.abandoned
        : request.in_doubt()               ? stats.in_doubt
                                           : stats.refused);

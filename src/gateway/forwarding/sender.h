@@ -3,6 +3,7 @@
 
 #include "gateway/forwarding/formers.h"
 #include "gateway/forwarding/health_records.h"
+#include "gateway/forwarding/loads.h"
 #include "gateway/forwarding/tags.h"
 #include "gateway/forwarding/waiting_room.h"
 
@@ -19,6 +20,7 @@ class Sender {
     Tags& tags;
     HealthRecords& health;
     WaitingRoom& room;
+    Loads& loads;
     const Formers& formers;
     const Instant& next_tending;
   };
@@ -41,6 +43,7 @@ class Sender {
   ShardIndex shard_for(const Request& request) const;
   bool must_not_run(Request& request, ShardIndex shard);
   bool lost_its_slots(const Command& command) const;
+  void pass_on_shedding(Request& first, ShardIndex shard, Instant now) const;
   void count_death(Request& request) const;
   bool try_first(Request& request, ShardIndex shard, Instant now);
   bool try_link(Request& request, ShardIndex shard, Instant now);

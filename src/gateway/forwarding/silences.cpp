@@ -33,6 +33,7 @@ void Silences::check(DataLink& link, Instant now) {
     link.stalled = true;
     pool_.drop(link, "it does not answer");
   } else if (silence > kSuspiciousSilence && !blocking) {
+    link.was_silent = link.shared;
     directory_.refresh();
   }
 }

@@ -38,6 +38,9 @@ std::string metrics(const Site& site) {
           {{"refused", stats.refused}, {"in-doubt", stats.in_doubt}});
   out.add("gateway_requests_abandoned_total", "Requests that it gave up on because their client had hung up.",
           stats.abandoned);
+  out.family("gateway_requests_shed_total",
+             "Requests that it refused because its own thread was overloaded.");
+  for (const auto& [user, count] : stats.shed) out.sample(net::label("user", user), count);
   out.add("gateway_links", "Connections to nodes.", gateway.links());
   out.add("gateway_links_lost_total", "Those that ended with requests in flight.", stats.links_lost);
   out.add("gateway_map_updates_total", "Maps fetched, and changes that nodes pushed.", "kind",

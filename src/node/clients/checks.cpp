@@ -83,11 +83,10 @@ inline Verdict Checks::check_overload(const Offer& offer) {
   if (!client.is_being_shed()) [[likely]]
     return Run{};
   const bool is_work = offer.need.confirmed() || (offer.has(commands::kPublishes) && !client.in_multi);
-  if (!is_work || offer.has(commands::kAdmin) || client.blocked || (offer.need.repeats && !offer.writes()))
-    return Run{};
+  if (!is_work || offer.has(commands::kAdmin) || client.blocked || offer.need.repeats) return Run{};
   client.waiting_since = kNever;
-  client.doubted |= offer.need.repeats;
-  return Refuse{offer.need.repeats ? Reason::kUnconfirmedWrite : Reason::kOverloaded};
+  // Only the end of the connection can tell a client that has turned its replies off since.
+  return Refuse{.reason = Reason::kOverloaded, .hangs_up = client.replies != Connection::Replies::kOn};
 }
 
 // While a subscriber's messages wait for a check of its login, it must keep that login and its subscriptions.

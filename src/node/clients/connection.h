@@ -54,9 +54,10 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   };
   // What is known of a connection that has had to queue.
   struct Claim : overload::InputClaim {
-    explicit Claim(Connection& client) : client(client) {}
+    explicit Claim(Connection& client) : InputClaim(client.position), client(client) {}
 
     Connection& client;
+    Instant hears_costs_until = Instant::min();
   };
   // What few connections need.
   struct Extras {
@@ -85,6 +86,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool ending() const { return state >= State::kClosing; }
   // Whether a replica may pass the request to its primary, rather than redirect or refuse it.
   bool may_forward(const commands::Prepared& request) const;
+  // It is a shared link of a gateway that knows them.
+  bool takes_load_notices() const { return largest_reply != SIZE_MAX && takes_codes(); }
   bool is_being_shed() const { return claim && claim->sheds(position); }
   bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
   bool is_of_migration() const { return extras_or_null && !extras_or_null->migration.empty(); }
@@ -106,6 +109,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool has_session = false;  // The executor knows it.
   bool tool =
       false;  // It has sent a QUORATE command, as an operator's tool does, and may wait for other nodes.
+  bool told_exempt = false;
   Quota quota = Quota::kOrdinary;
   LoginStake stake = LoginStake::kNone;  // Of its next request, and of its open transaction.
   serving::Need need;                    // While parked.

@@ -18,6 +18,7 @@ using Status = resp::RequestParser::Status;
 constexpr std::size_t kLargestPreview = 512;
 constexpr std::size_t kLargestBrief = 512;
 constexpr std::size_t kMaxTimedTogether = 8;
+constexpr Duration kCostWorthTelling = 30us;
 
 }  // namespace
 
@@ -68,6 +69,9 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     const bool browses = client.position == 0 && net::http::is_request(input);
     replies_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
+    if (client.takes_load_notices() && (client.told_exempt || !settings_.never_shed.empty()) &&
+        client.is_open())
+      tell_of_exemption(client);
     replies_.end_pipeline();
     if (browses && consumed > 0 && client.quota == Connection::Quota::kOnTrial)
       clients_.admit_to_reserve(client);
@@ -172,6 +176,9 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   const Checks::Verdict verdict = checks_.judge(offer);
   if (std::holds_alternative<Checks::Run>(verdict)) [[likely]] {
     execute(offer);
+    if (client.claim && now_ < client.claim->hears_costs_until && now_ > offer.now + kCostWorthTelling &&
+        client.is_open()) [[unlikely]]
+      tell(client, {resp::LoadNotice::Kind::kTook, (now_ - offer.now).count()});
   } else if (const auto* const refusal = std::get_if<Checks::Refuse>(&verdict)) {
     refuse(offer, *refusal);
   } else {
@@ -252,7 +259,9 @@ void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   if (verdict.hangs_up) return fail(client, text_of(verdict.reason));
   const std::size_t mark = client.out().size();
   const bool may_write = offer.writes() || client.in_multi || verdict.reason == Reason::kBehindRefusedWrite;
-  if (verdict.reason == Reason::kOverloaded) ++stats_.requests_shed[std::string(client.user_name())];
+  // A gateway reports those that it passes on.
+  if (verdict.reason == Reason::kOverloaded && !client.gateway)
+    ++stats_.requests_shed[std::string(client.user_name())];
   write_refusal(client, {verdict.reason, offer.need.slot});
   executor_.refused(client, offer.request);
   apply_reply_mode(client, mark);

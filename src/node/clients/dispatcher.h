@@ -10,6 +10,7 @@
 #include "node/clients/clients.h"
 #include "node/clients/first_write.h"
 #include "node/clients/slow_log.h"
+#include "resp/load_notice.h"
 #include "serving/service.h"
 
 namespace quorate::node {
@@ -50,6 +51,8 @@ class Dispatcher {
   void guard_message(Connection& subscriber);
   // Runs no more of its requests, and closes it once its replies have left.
   void finish(Connection& client);
+  // The link's gateway has open loops among its clients, so it can pass refusals on.
+  void note_shed_by_gateway(Connection& link, std::uint64_t count);
   // For a handler that has written no reply.
   void defer(Connection& client, LateAnswer answer);
   // Names the running command's reply, which then waits until that ticket has been settled so many more
@@ -91,6 +94,10 @@ class Dispatcher {
   void join(Connection& client);
   void leave_queue(Connection& client);
   overload::Claim::Kind kind_of(const Connection& client) const;
+  bool is_exempt(std::string_view user) const;
+  void tell(Connection& link, const resp::LoadNotice& notice);
+  void tell_of_wait(Connection& link);
+  void tell_of_exemption(Connection& link);
   Instant writes_held_until();
   Instant run_queued();
   // Returns how far it has got, from `consumed` on.

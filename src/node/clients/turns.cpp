@@ -6,6 +6,7 @@
 #include "commands/parts.h"
 #include "node/clients/dispatcher.h"
 #include "os/clock.h"
+#include "overload/window.h"
 
 namespace quorate::node {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kTurnForLargeValue = 10ms;
 // A write waits for its copies behind all that has run before it, and that queue is not fair.
 constexpr std::uint64_t kShortStream = 2 << 20;
 constexpr Duration kLongestWaitForShortStream = 20ms;  // So that far or slow copies still get full batches.
+constexpr Duration kTellCostsFor = 2s;
 constexpr std::size_t kRefusalsAtOnce = 256;
 constexpr std::size_t kLargestPlain = 16 << 10;
 constexpr Duration kLongestPacing = 250ms;
@@ -43,16 +45,52 @@ void Dispatcher::leave_queue(Connection& client) {
   if (client.claim) scheduler_.leave(*client.claim);
 }
 
+bool Dispatcher::is_exempt(std::string_view user) const {
+  return std::ranges::any_of(std::views::split(std::string_view(settings_.never_shed), ' '),
+                             [&](const auto& word) {
+                               const std::string_view name(word.begin(), word.end());
+                               return name == "*" || name == user;
+                             });
+}
+
 // A client that gets no replies would not hear of a refusal.
 overload::Claim::Kind Dispatcher::kind_of(const Connection& client) const {
   using enum overload::Claim::Kind;
-  if (client.tool || client.is_of_migration() || client.replies != Connection::Replies::kOn || client.gateway)
+  if (client.tool || client.is_of_migration() || client.replies != Connection::Replies::kOn ||
+      is_exempt(client.user_name()))
     return kExempt;
-  for (const auto user : std::views::split(std::string_view(settings_.never_shed), ' ')) {
-    if (const std::string_view name(user.begin(), user.end()); name == "*" || name == client.user_name())
-      return kExempt;
-  }
-  return kClient;
+  return client.takes_load_notices() ? kGateway : client.gateway ? kExempt : kClient;
+}
+
+void Dispatcher::tell(Connection& link, const resp::LoadNotice& notice) {
+  const std::size_t mark = link.out().size();
+  notice.write(link.out());
+  replies_.pass(link, link.out().size() - mark);
+}
+
+// A gateway sends less when it hears this, which helps only if its own requests are part of the queue.
+void Dispatcher::tell_of_wait(Connection& link) {
+  using enum resp::LoadNotice::Kind;
+  Connection::Claim& claim = *link.claim;
+  const Duration waited = now_ - claim.since;
+  const bool crowded = scheduler_.is_crowded(now_);
+  if (waited < overload::kHarmlessWait ||
+      !(claim.is_behind() || (crowded && claim.turn > overload::kTimePerTurn)))
+    return;
+  claim.hears_costs_until = now_ + kTellCostsFor;
+  tell(link, {crowded ? kWaitedInCrowd : kWaited, waited.count()});
+}
+
+void Dispatcher::note_shed_by_gateway(Connection& link, std::uint64_t count) {
+  stats_.requests_shed[std::string(link.user_name())] += count;
+  if (!link.claim) return;
+  link.claim->pressure.renew(now_);
+  link.claim->note_heavy(now_);
+}
+
+void Dispatcher::tell_of_exemption(Connection& link) {
+  if (const bool exempt = is_exempt(link.user_name()); std::exchange(link.told_exempt, exempt) != exempt)
+    tell(link, {resp::LoadNotice::Kind::kExempt, exempt ? 1 : 0});
 }
 
 // While the shard takes writes only as fast as its copies and disks do, writers wait here, and so take turns.
@@ -81,8 +119,10 @@ Instant Dispatcher::run_queued() {
     if (client.state != State::kQueued) continue;
     const Instant began = now_;
     const std::uint64_t moved = client.position + client.unsent();
-    claim.begin_turn(
-        scheduler_, client.position, [&] { return client.arrived(); }, now_);
+    if (scheduler_.must_shed(claim, now_) && !client.is_being_shed())
+      claim.shed(client.position, client.arrived(), now_);
+    claim.begin_turn(client.position, now_);
+    if (client.takes_load_notices()) tell_of_wait(client);
     give_turn(client);
     now_ = os::now();
     const Duration moving =

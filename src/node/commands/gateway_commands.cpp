@@ -61,6 +61,17 @@ void epoch(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(gateway_parts(call).service.epoch().value));
 }
 
+void note_shedding(Call& call) {
+  Connection& link = client_of(call);
+  if (!link.takes_load_notices()) return call.fail("ERR Only a gateway's shared link may send this");
+  const auto count = call.integer_between(2, 1, INT32_MAX);
+  if (!count) return;
+  link.dispatcher.note_shed_by_gateway(link, *count);
+  resp::Buffer answer;
+  resp::LoadNotice().write(answer);
+  call.reply.raw(answer.view());
+}
+
 constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
     {"gateway|epoch", 2, kGatewayFlags, Group::kConnection, kNoKeys, epoch, "",
@@ -69,6 +80,8 @@ constexpr Command kGatewayCommands[] = {
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},
+    {"gateway|shed", 3, kGatewayFlags, Group::kConnection, kNoKeys, note_shedding, "count",
+     "For gateways: says how many requests for this node the gateway has shed. The answer is a push."},
 };
 
 }  // namespace

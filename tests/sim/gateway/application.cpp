@@ -32,8 +32,24 @@ void Application::send_transaction(const std::string& key, std::optional<std::in
   send({Kind::kPush, 0, key, value, watched_length}, {"EXEC"});
 }
 
+void Application::flood(Duration period, bool with_repeats) {
+  if (stopped_) return;
+  flooding_ = true;
+  wire_.splits_writes = false;
+  for (int i = 0; i < kRequestsInFloodBatch; ++i) {
+    const std::string key = stage_.pick(keys_);
+    const std::string value = fresh_value();
+    const std::uint64_t draw = stage_.random.below(with_repeats ? 10 : 9);
+    if (draw < 5) send({Kind::kPush, 0, key, value}, {"RPUSH", key, value});
+    if (draw >= 5 && draw < 8) send({Kind::kLength, 0, key}, {"LLEN", key});
+    if (draw == 8) send_transaction(key, std::nullopt);
+    if (draw == 9) send(under_once(key));
+  }
+  stage_.after(period, [=, this] { flood(period, with_repeats); });
+}
+
 void Application::send_batch() {
-  if (!connected() || stopped_) return;
+  if (!connected() || stopped_ || flooding_) return;
   if (next_step_) return std::exchange(next_step_, {})();
   Random& random = stage_.random;
   std::string key = stage_.pick(keys_);

@@ -14,6 +14,13 @@ class Application final : public gateway::SocketUser {
               const std::vector<std::string>& keys);
 
   void start() { send_batch(); }
+  // In place of start(): it sends a batch this often, in one piece, and waits for nothing.
+  void flood(Duration period, bool with_repeats);
+  static constexpr int kRequestsInFloodBatch = 3;
+  // Its floods repeat this.
+  static std::vector<std::string> under_once(const std::string& key) {
+    return {"ONCE", key + "token", "600000", "INCR", key + "count"};
+  }
   void stop() { stopped_ = true; }
   void hang_up();
   bool connected() const { return wire_.open(); }
@@ -46,6 +53,7 @@ class Application final : public gateway::SocketUser {
   std::vector<std::string> heard_;
   Task next_step_;  // In place of a fresh batch.
   bool stopped_ = false;
+  bool flooding_ = false;
 };
 
 }  // namespace quorate::sim::gateways

@@ -30,6 +30,10 @@ class Cluster {
 
   // For scenarios, which choose their own faults.
   void wake_waiters_at_once();
+  void lose_replies(Duration length);
+  void for_each_node(const std::function<void(Node&)>& change) {
+    for (const auto& node : nodes_) change(*node);
+  }
   const SlotSet& slots_of(unsigned shard) const { return shards_[shard].shard.slots; }
   void refuse_writes(unsigned shard, Duration length);
   // Returns once the target serves the slots.
@@ -70,7 +74,6 @@ class Cluster {
   void announce(const Shard& shard);
   void fail_over(Truth& truth, Duration delay, Duration notice);
   void move_slots(Truth& from, Truth& to, SlotSet slots);
-  void lose_replies(Duration length);
   void disturb_links(Duration length);
 
   Stage& stage_;

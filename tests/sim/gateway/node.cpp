@@ -54,7 +54,15 @@ void tell_epoch(Call& call) {
 // Scenarios look only at which shards are asked.
 void count_no_replicas(Call& call) { call.reply.integer(0); }
 
+void hear_of_shedding(Call& call) {
+  static_cast<Node&>(call.executor.host()).sheds_until = call.executor.now() + 3s;
+  resp::Buffer answer;
+  resp::LoadNotice().write(answer);
+  call.reply.raw(answer.view());
+}
+
 constexpr commands::Command kCommands[] = {
+    {"gateway|shed", 3, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, hear_of_shedding},
     {"wait", 3, commands::kBlocking, commands::Group::kConnection, commands::kNoKeys, count_no_replicas},
     {"gateway|epoch", 2, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, tell_epoch},
     {"gateway|hello", -3, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, hello},
@@ -81,6 +89,8 @@ struct Node::Connection final : commands::Session, gateway::SocketUser {
   std::string input;
   std::deque<Held> held;
   Instant parked_since = kNever;
+  Instant queued_since;
+  std::ptrdiff_t dated_input = 0;  // It had come by then.
   bool woken = false;
   bool ended = false;
   bool closed = false;
@@ -250,6 +260,25 @@ std::string Node::refusal(const commands::Need& need) const {
   return stage_.random.chance(0.3) ? "TRYAGAIN Not now" : "";
 }
 
+void Node::tell(Connection& link, const resp::LoadNotice& notice) const {
+  resp::Buffer push;
+  notice.write(push);
+  if (link.largest_reply != SIZE_MAX && time_per_request > 0us)
+    link.held.push_back({std::string(push.view())});
+}
+
+// False if the request must wait for an earlier one to end.
+bool Node::takes_time(Connection& link) {
+  using enum resp::LoadNotice::Kind;
+  const Instant now = stage_.now();
+  if (link.dated_input <= 0) link.queued_since = now, link.dated_input = std::ssize(link.input);
+  if (now < busy_until_) return false;
+  busy_until_ = now + time_per_request;
+  tell(link, {kExempt, exempts_users ? 1 : 0});
+  if (now > link.queued_since) tell(link, {kWaitedInCrowd, (now - link.queued_since).count()});
+  return true;
+}
+
 // Unlike a real node, it lets a request run although the one before it was refused.
 bool Node::run(Connection& connection, const commands::Prepared& request) {
   const commands::Need need = executor_.need(connection, request);
@@ -260,13 +289,22 @@ bool Node::run(Connection& connection, const commands::Prepared& request) {
     if (error.empty() && stage_.now() < connection.parked_since + kHoldTime) return false;
     executor_.refused(connection, request);
     connection.held.push_back({fmt::format("-{}\r\n", error.empty() ? "TRYAGAIN Held too long" : error)});
+  } else if (stage_.now() < sheds_until && connection.largest_reply != SIZE_MAX && need.confirmed() &&
+             stage_.random.chance(share_shed)) {
+    tell(connection, {resp::LoadNotice::Kind::kWaitedInCrowd, Duration(200ms).count()});
+    resp::Buffer error;
+    write_refusal(error, resp::Reason::kOverloaded, true);
+    executor_.refused(connection, request);
+    connection.held.push_back({std::string(error.view())});
   } else {
+    if (need.confirmed() && !takes_time(connection)) return false;
     resp::Buffer reply;
     const commands::Outcome outcome = executor_.execute(connection, request, reply);
     if (need.confirmed()) tail.emplace_back(outcome.entries);
     if (!reply.empty())
       connection.held.push_back(
           {std::string(reply.view()), need.confirmed() ? confirmed_ + tail.size() : 0, outcome.wrote});
+    if (need.confirmed()) tell(connection, {resp::LoadNotice::Kind::kTook, time_per_request.count()});
     for (commands::Message& message : executor_.take_messages())
       messages_.emplace_back(confirmed_ + tail.size(), std::move(message));
   }
@@ -283,6 +321,7 @@ void Node::serve(Connection& connection) {
              resp::RequestParser::Status::kComplete &&
          (request.args.empty() || run(connection, executor_.prepare(request.args)))) {
     connection.input.erase(0, request.size);
+    connection.dated_input -= static_cast<std::ptrdiff_t>(request.size);
     if (wakes_at_once) wake_waiters();
   }
   if (!connection.ended || (connection.parked_since != kNever && !connection.blocked)) return;
@@ -322,7 +361,10 @@ void Node::serve() {
   }
   for (; !messages_.empty() && messages_.front().first <= confirmed_; messages_.pop_front())
     executor_.send(messages_.front().second);
-  Instant due = executor_.next_timeout();
+  // So that a slow node serves its connections in turn.
+  if (busy_until_ == now + time_per_request && time_per_request > 0us)
+    connections_.splice(connections_.end(), connections_, connections_.begin());
+  Instant due = std::min(executor_.next_timeout(), busy_until_ > now ? busy_until_ : kNever);
   for (Connection& connection : connections_) {
     if (connection.closed) continue;
     release(connection);

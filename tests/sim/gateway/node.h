@@ -9,6 +9,7 @@
 #include "commands/table.h"
 #include "gateway/core/shard_map.h"
 #include "keyspace/keyspace.h"
+#include "resp/load_notice.h"
 #include "resp/request_parser.h"
 #include "sim/gateway/wire.h"
 
@@ -59,6 +60,11 @@ class Node final : public commands::Host {
   bool up = true;
   bool refuses_writes = false;
   bool fickle = false;  // It refuses some requests at random.
+  // With this, it tells gateways of waits and costs, and sheds at random for those that shed themselves.
+  Duration time_per_request{};
+  Instant sheds_until{};
+  double share_shed = 0.2;
+  bool exempts_users = false;
   // As a real node does, it runs woken commands before any further request. Otherwise they run in any order.
   bool wakes_at_once = false;
   SlotSet stopped;  // Slots that are about to move.
@@ -74,6 +80,8 @@ class Node final : public commands::Host {
   struct Connection;
 
   bool run(Connection& connection, const commands::Prepared& request);
+  void tell(Connection& link, const resp::LoadNotice& notice) const;
+  bool takes_time(Connection& link);
   std::string refusal(const commands::Need& need) const;
   void serve(Connection& connection);
   bool wake_waiters();
@@ -114,6 +122,7 @@ class Node final : public commands::Host {
   Tenure tenure_;
   SlotSet slots_;
   std::uint64_t confirmed_ = 0;  // How many entries have left the tail.
+  Instant busy_until_{};
   Instant wakes_at_ = kNever;
 };
 

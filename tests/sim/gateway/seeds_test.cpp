@@ -1,4 +1,5 @@
 // SEEDS=FIRST-LAST chooses the seeds of KeepEveryRule, and with one seed it prints a trace.
+#include "sim/gateway/floods.h"
 #include "sim/gateway/scenarios.h"
 #include "sim/seed_tests.h"
 
@@ -7,9 +8,12 @@ namespace {
 
 Result run_seed(std::uint64_t seed, Detail detail) {
   Result result = run_trial(seed, detail);
-  if (result.violation) return result;
-  const Result more = run_scenarios(seed, detail);
-  return {more.violation, result.fingerprint + more.fingerprint, result.operations + more.operations};
+  for (const auto run : {run_scenarios, run_flood}) {
+    if (result.violation || (run == run_flood && seed % 4 != 0)) break;
+    const Result more = run(seed, detail);
+    result = {more.violation, result.fingerprint + more.fingerprint, result.operations + more.operations};
+  }
+  return result;
 }
 
 TEST(Gateways, KeepEveryRule) { expect_every_rule_kept(run_seed, 400); }
@@ -35,7 +39,9 @@ TEST(Gateways, ReplayExactly) { expect_exact_replay(run_seed); }
 
 class GatewayRule : public ::testing::TestWithParam<std::string> {};
 
-TEST_P(GatewayRule, IsCaughtWhenBroken) { expect_caught(run_seed, GetParam(), 2000); }
+TEST_P(GatewayRule, IsCaughtWhenBroken) {
+  expect_caught(GetParam().starts_with("shed_") ? run_flood : run_seed, GetParam(), 2000);
+}
 
 INSTANTIATE_TEST_SUITE_P(Safety, GatewayRule, ::testing::ValuesIn(switch_names()),
                          [](const auto& info) { return info.param; });

@@ -25,7 +25,8 @@ void Wire::flush() {
 void Wire::write() {
   writing_ = false;
   for (std::string_view left = output_.view(); !left.empty();) {
-    const std::size_t size = stage_.random.chance(0.2) ? 1 + stage_.random.below(left.size()) : left.size();
+    const std::size_t size =
+        splits_writes && stage_.random.chance(0.2) ? 1 + stage_.random.below(left.size()) : left.size();
     peer_->expect({Arrival::Kind::kBytes, std::string(left.substr(0, size))});
     left.remove_prefix(size);
     data_at_ = peer_->data_at_ = stage_.now();

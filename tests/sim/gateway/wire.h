@@ -44,6 +44,7 @@ class Wire final : public gateway::Socket {
   void drop() override;
 
   gateway::SocketUser* user = nullptr;
+  bool splits_writes = true;
 
  private:
   struct Arrival {

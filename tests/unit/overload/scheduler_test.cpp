@@ -82,8 +82,9 @@ class ModelThread {
   // A refusal costs a tenth of a cheap request.
   void serve(ModelClient& client) {
     const Instant began = now;
-    client.begin_turn(
-        scheduler, client.position, [&] { return client.position + client.requests.size(); }, now);
+    if (scheduler.must_shed(client, now) && !client.sheds(client.position))
+      client.shed(client.position, client.position + client.requests.size(), now);
+    client.begin_turn(client.position, now);
     for (; !client.requests.empty() && now < began + scheduler.time_per_turn(); client.requests.pop_front()) {
       const bool shed = client.sheds(client.position++);
       now += shed ? 2us : client.habit.cost;
