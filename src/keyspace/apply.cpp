@@ -93,6 +93,29 @@ bool apply_effect(Store& store, Handle& handle, EffectCode code, ByteReader& in)
   return handle.item->object().apply(code, in);
 }
 
+// Learns where an effect's operands end. One on a string is only read, because it alone can make a value that
+// is far larger than itself. A store is dear to set up, so the effects of which a restore consists need none.
+bool try_effect(std::optional<Store>& scratch, Slot slot, std::string_view key, EffectCode code,
+                ByteReader& in) {
+  if (code == kPutString || code == kPutHash || code == kPutObject) {
+    read_deadline(in);
+    if (code == kPutObject) return make_object(in.fixed<Type>()) != nullptr;
+    const std::string_view value = in.string();
+    return code == kPutString || SpelledHash::read(value, [](const Field&) {});
+  }
+  if (type_of(code) == Type::kString) return StringEffect(code, in), true;
+  if (type_of(code) > Type::kHash && concerns_a_key(code)) {
+    const std::unique_ptr<Object> object = make_object(type_of(code));
+    return object != nullptr && object->apply(code, in);
+  }
+  if (!scratch) scratch.emplace();
+  Handle handle = scratch->locate(slot, key);
+  if (!apply_effect(*scratch, handle, code, in)) return false;
+  scratch->erase(handle);
+  if (code == kChangeMessages) scratch->ledger().clear();
+  return true;
+}
+
 // An entry, read as far as the operands of its first effect.
 struct Opened {
   ByteReader in{{}};
@@ -182,11 +205,9 @@ bool apply_to_table(Store& store, const TableEffect& effect) {
   return apply_table_effect(store, effect.slot, effect.code, in);
 }
 
-// An effect is tried on an empty store, to learn where its operands end. One on a string is only read,
-// because it alone can make a value that is far larger than itself.
 bool visit_effects(std::string_view entries,
                    const std::function<void(Slot, std::string_view key, EffectCode)>& visit) {
-  Store scratch;
+  std::optional<Store> scratch;
   while (const std::optional<Entry> entry = take_entry(entries)) {
     if (entry->slot > kLibrarySlot) return false;
     std::string_view key;
@@ -194,21 +215,8 @@ bool visit_effects(std::string_view entries,
       const auto byte = in.fixed<EffectCode>();
       if ((byte & kSameKey) == 0) key = in.string();
       const EffectCode code = byte & ~kSameKey;
-      Handle handle = scratch.locate(entry->slot, key);
-      if (type_of(code) == Type::kString) {
-        StringEffect(code, in);
-      } else if (code == kPutString ||
-                 code == kPutHash) {  // Nearly all of a restore, so they too are only read.
-        read_deadline(in);
-        const std::string_view value = in.string();
-        if (code == kPutHash && !SpelledHash::read(value, [](const Field&) {})) return false;
-      } else if (!in.ok() || !apply_effect(scratch, handle, code, in)) {
-        return false;
-      }
-      if (!in.ok()) return false;
+      if (!in.ok() || !try_effect(scratch, entry->slot, key, code, in) || !in.ok()) return false;
       visit(entry->slot, key, code);
-      scratch.erase(handle);
-      if (code == kChangeMessages) scratch.ledger().clear();
     }
   }
   return entries.empty();

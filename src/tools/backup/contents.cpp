@@ -64,7 +64,11 @@ BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet
   const auto machine = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   const std::size_t at_once = std::clamp<std::size_t>(needed.size(), 1, job.parallel);
   memory_per_part_ = machine / kScratchShare / at_once;
-  threads_per_part_ = std::clamp<std::size_t>(os::usable_processors() / at_once, 1, kMostThreadsForAPart);
+  std::uint64_t total = 1, largest = 1;
+  for (const storage::ArchivePart& part : needed)
+    total += part.bytes, largest = std::max(largest, part.bytes);
+  const std::size_t busy = std::min(at_once, (total + largest / 2) / largest);  // Small parts soon end.
+  threads_per_part_ = std::clamp<std::size_t>(os::usable_processors() / busy, 1, kMostThreadsForAPart);
 
   std::vector<std::optional<Part>> parts(needed.size());
   const auto examine = [&](std::size_t index) {
