@@ -78,3 +78,17 @@ def test_a_full_copy_frees_the_data_that_it_replaces_first(make_cluster):
     assert "taking a full copy" in replica.log().split("is listening")[-1]
     peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{replica.pid}/status").read_text())[1]) << 10
     assert peak < alone + 90 * MB
+
+
+def test_a_restore_on_several_threads_keeps_each_large_value_in_order(make_cluster, folder):
+    source, target = make_cluster(shards=1, replicas=0), make_cluster(shards=1)
+    lists = {f"list{number}": [os.urandom(500).hex() for _ in range(30 * number + 1)] for number in range(30)}
+    strings = {f"string{number}": os.urandom(500).hex() for number in range(10_000)}
+    with source.primary().connect() as client:
+        client.pipeline([("RPUSH", key, *elements) for key, elements in lists.items()])
+        client.pipeline([("SET", *pair) for pair in strings.items()])
+    source.run("backup", source.address, folder / "backup")
+    target.run("restore", target.address, folder / "backup")
+    with target.primary().connect() as client:
+        assert client.pipeline([("LRANGE", key, 0, -1) for key in lists]) == list(lists.values())
+        assert client.pipeline([("GET", key) for key in strings]) == list(strings.values())

@@ -43,6 +43,7 @@ class Writers {
 
 // It carries one window for each trip, which is less than the writers send.
 constexpr Impairment kNarrow{.packets = kLinkPackets, .loss = 0, .least_delay = 4ms};
+constexpr Impairment kVeryNarrow{.packets = kLinkPackets, .loss = 0, .least_delay = 40ms};
 
 STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
   Story story(with_wide_links(1));
@@ -64,24 +65,33 @@ STORY(HeavyWrites, ACopyOnAVeryNarrowLinkComesBack) {
   story.kill(away);
   writers.write_until([] { return false; }, 500ms);
   ASSERT_EQ(story.copies(0).size(), 2);
-  story.network.impair({story.primary(0)}, {away}, {.packets = kLinkPackets, .loss = 0, .least_delay = 40ms});
+  story.network.impair({story.primary(0)}, {away}, kVeryNarrow);
   story.start(away);
   EXPECT_TRUE(writers.write_until([&] { return story.copies(0).size() == 3; }, 5s));
   story.heal();
 }
 
-STORY(HeavyWrites, ARangeMovesOverANarrowerLink) {
-  Story story(with_wide_links(2));
+void move_beside_writers(Story& story, const Impairment& link, Duration limit) {
   const Slot slot = story.key_of(1);
   Writers writers(story, 1);
-  story.network.impair(story.copies(1), story.copies(0), kNarrow);
+  story.network.impair(story.copies(1), story.copies(0), link);
   // The move cannot begin before the writers are at work.
   const Network::ImpairmentId cut = story.network.impair(story.copies(1), story.copies(0), {kLinkPackets});
   ASSERT_TRUE(ask(story, story.primary(0), "RESHARD", R"({"shards": 1, "confirm": true})").ok);
   writers.write_until([] { return false; }, 50ms);
   story.network.mend(cut);
-  EXPECT_TRUE(writers.write_until([&] { return story.record(0).slots.contains(slot); }, 3s));
+  EXPECT_TRUE(writers.write_until([&] { return story.record(0).slots.contains(slot); }, limit));
   story.heal();
+}
+
+STORY(HeavyWrites, ARangeMovesOverANarrowerLink) {
+  Story story(with_wide_links(2));
+  move_beside_writers(story, kNarrow, 3s);
+}
+
+STORY(HeavyWrites, ARangeMovesOverAVeryNarrowLink) {
+  Story story(with_wide_links(2));
+  move_beside_writers(story, kVeryNarrow, 5s);
 }
 
 STORY(HeavyWrites, ACrowdDoesNotFillSmallDisks) {
