@@ -19,6 +19,8 @@ class Brake {
  public:
   // After this long with no room, one write passes, however large the last one was.
   static constexpr Duration kLongestHold = 500ms;
+  // How long work that a peer has just asked for is trusted.
+  static constexpr Duration kFirstProgressWithin = 100ms;
 
   // `end` is the stream's end as the work begins. It need show no progress before `trusted_until`.
   Brake(const Options& options, Offset end, Instant trusted_until = {});

@@ -7,7 +7,6 @@
 namespace quorate::replication {
 namespace {
 
-constexpr Duration kFirstAckWithin = 100ms;
 constexpr std::size_t kUnsentFrames = 4;
 // Writes go as fast as the wait set's window lets them. With no more than that, a copy that is behind would
 // stay behind.
@@ -22,7 +21,7 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       sent_at_(now),
       acked_{.end = welcome.from},
       heard_at_(now),
-      brake_(context.options, context.copy.end(), now + kFirstAckWithin),
+      brake_(context.options, context.copy.end(), now + Brake::kFirstProgressWithin),
       pieces_(context, link, welcome) {
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
   wire::send(context.host, link, welcome);

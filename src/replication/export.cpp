@@ -21,6 +21,13 @@ Export::Export(Copy& copy, Position from)
   if (sent_ < copy.stream().backlog.start() || sent_ > copy.end() || position() != from) lose();
 }
 
+void Export::start_over(Instant trusted_until) {
+  if (copy_ == nullptr) return;
+  sent_ = copy_->end();
+  cursor_ = copy_->stream().dataset.snapshot(slots_);
+  brake_ = Brake(copy_->options(), sent_, trusted_until);
+}
+
 Position Export::position() const { return copy_->stream().history.position(sent_); }
 
 Export::Step Export::next(std::string& entries) {

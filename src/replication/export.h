@@ -28,6 +28,9 @@ class Export {
   // place.
   Export(Copy& copy, Position from);
 
+  // For one with a snapshot, of which nothing has been read: begins at the stream's present end, unless it is
+  // lost. `trusted_until` is for its Brake.
+  void start_over(Instant trusted_until = {});
   // Appends whole entries, about a frame's worth at most, and possibly none.
   Step next(std::string& entries);
 

@@ -30,7 +30,10 @@ bool OutboundMove::over() const {
 bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
   if (receipt.frames < frames_confirmed_ || receipt.frames > frames_sent_) return false;
   if (stage_ == Stage::kCopying) longest_wait_ = std::max(longest_wait_, now - progress_at_);
-  if (stage_ == Stage::kOffering) stage_ = Stage::kCopying;
+  if (stage_ == Stage::kOffering) {
+    stage_ = Stage::kCopying;
+    source_->start_over(now + Brake::kFirstProgressWithin);
+  }
   for (; frames_confirmed_ < receipt.frames; ++frames_confirmed_, unconfirmed_.pop_front())
     bytes_confirmed_ += unconfirmed_.front();
   progress_at_ = now;
@@ -77,6 +80,8 @@ Instant OutboundMove::turn(Instant now) {
     return now;
   }
   if (stage_ == Stage::kOffering) {
+    const Offset latest = context_.copy.end();
+    if (latest - source_->needs().value_or(latest) > context_.options.frame_bytes) source_->start_over();
     if (link_) return give_up;
     if (now < retry_at_) return retry_at_;
     link_ = context_.host.connect(*transfer_.target);
