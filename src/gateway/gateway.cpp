@@ -28,6 +28,7 @@ Instant Gateway::turn() {
   dialler_.retired.clear();
   if (std::exchange(dialler_.recovered, false)) follow_recovery();
   const Instant now = dialler_.host.now();
+  detours_.turn(now);
   forwarder_.turn(now);
   const Instant clients_due = clients_.turn(now);
   const Instant due = std::min({clients_due, logins_.turn(now), forwarder_.turn(now), directory_.turn(now)});

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/clients/clients.h"
+#include "gateway/core/detours.h"
 #include "gateway/core/running_clock.h"
 
 namespace quorate::gateway {
@@ -31,6 +32,7 @@ class Gateway {
   const Clients& clients() const { return clients_; }
   Clients& clients() { return clients_; }
   Forwarder& forwarder() { return forwarder_; }
+  std::size_t detours() const { return dialler_.detours.size(); }
   std::size_t links() const { return dialler_.open_links.size(); }
   std::size_t logins_being_checked() const { return logins_.being_checked(); }
   std::size_t waiting_requests() const { return forwarder_.waiting(); }
@@ -45,6 +47,7 @@ class Gateway {
   Dialler dialler_;
   ShardMap map_;
   Directory directory_;
+  Detours detours_{dialler_, map_, directory_};
   Logins logins_;
   Forwarder forwarder_;
   ScriptCache scripts_;

@@ -19,6 +19,7 @@
 #include "node/memory_share.h"
 #include "node/overruled.h"
 #include "node/reads/replica_reads.h"
+#include "node/relays.h"
 #include "node/replication_host.h"
 #include "node/shutdown.h"
 #include "node/trust.h"
@@ -100,6 +101,7 @@ class Server {
   SlowLog slow_log_;
   Dispatcher dispatcher_;
   Upkeep upkeep_{data_, replica_, dispatcher_, imports_};
+  Relays relays_{loop_, resolver_, trust_, clients_};
   Gateways gateways_{clients_, dispatcher_};
 
   Links links_;

@@ -1,12 +1,14 @@
 """A gateway's clients go on as soon as there is a path to their primary, wherever that is."""
 
+import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from harness import wait_until
+from harness import Connection, wait_until
 from harness.network import add_rules, cut, drop_packets, in_group, ports_of, private_network
+from test_certificates import issue
 
 
 @pytest.fixture(autouse=True)
@@ -160,3 +162,55 @@ def test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back(make
     first.start()
     wait_until(lambda: first.call("GET", "k") == "old", "the first side to serve again")
     assert gateway.call("GET", "k").code == "TRYAGAIN"
+
+
+@pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
+def test_a_gateway_goes_around_a_blocked_path_and_comes_back(make_cluster, verdict):
+    cluster = make_cluster(shards=1, env={"QUORATE_PASSWORD": "a long enough password"})
+    gateway, (primary, *replicas) = cluster.add_gateway(start=False), cluster.copies()
+    gateway.wrapper, gateway.env = in_group(gateway.port), cluster.env
+    gateway.start()
+    large = "x" * 20_000_000
+    with gateway.connect() as client, gateway.connect() as consumer:
+        assert client.call("INCR", "n") == 1
+        consumer.send(("BLPOP", "jobs", 0))
+        wait_until(lambda: primary.info()["blocked_clients"] == "1", "the wait")
+        add_rules("output", f"meta skgid {gateway.port} tcp dport {primary.port} {verdict}")
+        assert client.call("INCR", "n") == 2 and gateway.metric("detours") == 1
+        assert client.call("SET", "large", large) == "OK" and client.call("GET", "large") == large
+        assert client.call("RPUSH", "jobs", "a") == 1 and consumer.read() == ["jobs", "a"]
+
+        next(node for node in replicas if f"through the node at {node.address}" in gateway.log()).pause()
+        assert client.call("INCR", "n") == 3 and cluster.primary() is primary
+
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        wait_until(lambda: gateway.metric("detours") == 0, "the direct path")
+        assert client.call("INCR", "n") == 4
+
+
+def test_a_node_relays_only_for_a_login_and_only_to_its_peers(make_cluster):
+    cluster = make_cluster(shards=1, env={"QUORATE_PASSWORD": "a long enough password"})
+    (primary, relay, _), stranger = cluster.copies(), make_cluster(shards=1, replicas=0).primary()
+    with Connection(relay.host, relay.port) as anonymous:
+        assert anonymous.call("GATEWAY", "RELAY", primary.address).code == "NOAUTH"
+    with relay.connect() as client:
+        for address in stranger.address, relay.address, f"{primary.host}:{primary.port + 10000}", "":
+            assert client.call("GATEWAY", "RELAY", address).code == "ERR"
+        assert client.call("GATEWAY", "RELAY", primary.address) == "OK"
+        assert client.call("INCR", "n").code == "NOAUTH"
+        assert client.call("AUTH", cluster.password) == "OK" and client.call("INCR", "n") == 1
+
+
+def test_a_detour_works_with_tls(make_cluster, folder):
+    issue(folder, "root", authority=True)
+    files, authority = issue(folder, "node", "root"), folder / "root.pem"
+    env = {"QUORATE_TLS_CA_FILE": str(authority)}
+    cluster = make_cluster(1, start=False, env=env, tls="all", tls_ca_file=authority, **files)
+    cluster.tls = ssl.create_default_context(cafile=authority)
+    cluster.start()
+    cluster.create(1, 2)
+    gateway = cluster.add_gateway(start=False, tls_ca_file=authority)
+    gateway.wrapper = in_group(gateway.port)
+    add_rules("output", f"meta skgid {gateway.port} tcp dport {cluster.primary().port} drop")
+    gateway.start()
+    assert gateway.call("INCR", "n") == 1 and gateway.metric("detours") == 1

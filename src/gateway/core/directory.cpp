@@ -78,6 +78,11 @@ bool Directory::in_touch() const {
       nodes_, [](const auto& entry) { return entry.second.link && entry.second.link->ready(); });
 }
 
+bool Directory::is_in_touch_with(const Address& node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.link && found->second.link->ready();
+}
+
 Address Directory::some_node() {
   if (const std::vector<Watch*> links = answering(); !links.empty())
     return links[random_.below(links.size())]->node();

@@ -23,6 +23,9 @@ class Directory {
   void use_password(std::string password);
   // A node drawn at random, from those that have answered if there are any.
   Address some_node();
+  bool lists(const Address& node) const { return nodes_.contains(node); }
+  bool is_in_touch_with(const Address& node) const;
+  const std::shared_ptr<Login>& login() const { return login_; }
   bool in_touch() const;
   // Makes it the map's home, if it serves and its primary can be reached.
   bool move_home(ShardIndex shard);

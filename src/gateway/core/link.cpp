@@ -80,28 +80,38 @@ void Dialler::complain(const Address& node, std::string_view fault) {
 }
 
 Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::Protocol protocol,
-           bool watches)
+           bool watches, const Address* first_hop)
     : dialler_(dialler),
       number_(++dialler.last_link),
       node_(std::move(node)),
+      first_hop_(first_hop != nullptr ? *first_hop : dialler.first_hop_to(node_)),
       login_(std::move(login)),
       password_(login_->password_for_links()),
       protocol_(protocol),
       watches_(watches),
       level_(watches ? 0 : dialler.level),
-      socket_(&dialler.host.dial(node_, *this)),
+      socket_(&dialler.host.dial(first_hop_, *this)),
       heard_at_(dialler.host.now()) {
   dialler_.open_links[number_] = this;
   ++dialler_.greeting[node_];
+  if (first_hop_ != node_) {
+    log_in();
+    send({"GATEWAY", "RELAY", node_.text()});
+    relay_replies_left_ = 2;
+  }
   // A node that wants TLS hangs up on this, and so the password is never sent to it in the clear.
   const bool probes = !dialler_.cluster.id && !login_->user.empty();
   greetings_left_ = probes ? kProbeAndGreetings : kProbeAndGreetings - 1;
   probes ? send({"HELLO"}) : greet();
 }
 
-void Link::greet() {
+void Link::log_in() {
   const std::string_view version = protocol_ == resp::Protocol::kResp3 ? "3" : "2";
   login_->user.empty() ? send({"HELLO", version}) : send({"HELLO", version, "AUTH", login_->user, password_});
+}
+
+void Link::greet() {
+  log_in();
   if (level_ >= kThirdProtocolLevel)
     return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_)});
   watches_ ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
@@ -124,6 +134,7 @@ void Link::feel() {
 
 void Link::close() {
   if (socket_ == nullptr) return;
+  if (!ready() && is_unacknowledged()) dialler_.note_unreached(first_hop_);
   socket_->drop();
   forget_socket();
 }
@@ -141,6 +152,8 @@ void Link::forget_socket() {
 
 std::size_t Link::on_input(std::string_view bytes) {
   heard_at_ = dialler_.host.now();
+  if (!dialler_.unreached_since.empty()) [[unlikely]]
+    dialler_.unreached_since.erase(first_hop_);
   std::string_view left = bytes;
   while (!left.empty() && socket_ != nullptr) {
     std::string_view reply;
@@ -154,6 +167,9 @@ std::size_t Link::on_input(std::string_view bytes) {
 }
 
 void Link::take_greeting(std::string_view reply) {
+  // Only the node itself may judge the login.
+  if (relay_replies_left_ > 0)
+    return reply.starts_with('-') ? fail(error_text(reply)) : void(--relay_replies_left_);
   if (greetings_left_ == kProbeAndGreetings) return --greetings_left_, greet();
   if (reply.starts_with('-')) {
     const bool denied = resp::access_denied(reply);
@@ -187,6 +203,7 @@ void Link::on_end_of_input() {
 }
 
 void Link::on_broken(std::string_view why) {
+  if (!ready()) dialler_.note_unreached(first_hop_);
   note_hang_up();
   forget_socket();
   fail(why);

@@ -60,6 +60,12 @@ struct Dialler {
   bool is_busy(const Address& node) const;
   Instant said_busy_at(const Address& node) const;
   static constexpr Duration kBusyFor = 3s;
+  // A connection straight to the node has not got through. Any input on another one takes that back.
+  void note_unreached(const Address& node) { unreached_since.try_emplace(node, host.now()); }
+  const Address& first_hop_to(const Address& node) const {
+    const auto detour = detours.find(node);
+    return detour != detours.end() ? detour->second : node;
+  }
   // So many links are being opened to the node that a further private one must wait. Handshakes cost both
   // sides.
   bool is_crowded(const Address& node) const;
@@ -79,6 +85,8 @@ struct Dialler {
   bool recovered = false;   // The cluster has a new id, so what its old nodes said is void.
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
+  std::map<Address, Instant> unreached_since;
+  std::map<Address, Address> detours;       // The node that relays new links to each of these.
   std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
   // Until when subscribers are expected to be on their way to a crowded node.
   std::map<Address, Instant> subscribers_move_until;
@@ -96,12 +104,13 @@ class Link : SocketUser {
  public:
   // With `watches`, the node pushes changes of its shard.
   Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::Protocol protocol,
-       bool watches = false);
+       bool watches = false, const Address* first_hop = nullptr);
   Link(const Link&) = delete;
   virtual ~Link() { close(); }
 
   std::uint64_t number() const { return number_; }  // Rises with each link.
   const Address& node() const { return node_; }
+  const Address& first_hop() const { return first_hop_; }  // The node, or another that relays the link.
   // Nothing may be sent before this: if the login failed, it would run as the default user.
   bool ready() const { return socket_ != nullptr && greetings_left_ == 0; }
   bool borrows_for(const Login& login) const { return login_.get() == &login && password_ != login.password; }
@@ -142,12 +151,14 @@ class Link : SocketUser {
   void note_hang_up();
   void forget_socket();
   void end_greeting();
+  void log_in();
   void greet();
   void take_greeting(std::string_view reply);
 
   Dialler& dialler_;
   const std::uint64_t number_;
   const Address node_;
+  const Address first_hop_;
   const std::shared_ptr<Login> login_;
   const std::string password_;
   const resp::Protocol protocol_;
@@ -155,6 +166,7 @@ class Link : SocketUser {
   const ProtocolLevel level_;
   Socket* socket_;
   int greetings_left_;
+  int relay_replies_left_ = 0;  // They come before the greetings.
   bool garbled_ = false;
   std::optional<resp::Reason> code_;
   Instant heard_at_;

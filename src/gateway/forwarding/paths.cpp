@@ -24,7 +24,9 @@ bool is_stalled(const DataLink& link) {
 }  // namespace
 
 Paths::Scout::Scout(Paths& paths, const Address& node)
-    : paths_(paths), node_(node), socket_(&paths.dialler_.host.dial(node, *this)) {
+    : paths_(paths),
+      node_(node),
+      socket_(&paths.dialler_.host.dial(paths.dialler_.first_hop_to(node), *this)) {
   socket_->output().append("PING\r\n");
   socket_->flush();
 }
@@ -58,7 +60,10 @@ void Paths::tend(Instant now) {
     // It stays stalled until it brings input, since the node's side has backed off too.
     if (!is_stalled(link) || !link.ready())
       link.looks_unacknowledged = link.is_unacknowledged() ? link.looks_unacknowledged + 1 : 0;
-    if (is_stalled(link)) troubled.insert(link.node());
+    if (is_stalled(link)) {
+      troubled.insert(link.node());
+      dialler_.note_unreached(link.first_hop());
+    }
     if (link.ready() && link.unsent_bytes() == 0 && (!blocked || feels_blocked)) link.feel();
   }
   std::erase_if(scouts_, [&](const auto& entry) { return !troubled.contains(entry.first); });

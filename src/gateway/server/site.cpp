@@ -42,7 +42,8 @@ std::string metrics(const Site& site) {
              "Requests that it refused because its own thread was overloaded.");
   for (const auto& [user, count] : stats.shed) out.sample(net::label("user", user), count);
   out.add("gateway_links", "Connections to nodes.", gateway.links());
-  out.add("gateway_links_lost_total", "Those that ended with requests in flight.", stats.links_lost);
+  out.add("gateway_detours", "Primaries that it reaches only through another node.", gateway.detours());
+  out.add("gateway_links_lost_total", "Links that ended with requests in flight.", stats.links_lost);
   out.add("gateway_map_updates_total", "Maps fetched, and changes that nodes pushed.", "kind",
           {{"fetch", stats.map_fetches}, {"push", stats.map_pushes}});
   const ShardMap& map = gateway.map();

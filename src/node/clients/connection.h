@@ -12,6 +12,7 @@
 #include "net/linger.h"
 #include "net/stream.h"
 #include "node/clients/hub_waits.h"
+#include "node/clients/relay.h"
 #include "node/imports.h"
 #include "node/live/login_guard.h"
 #include "overload/input_claim.h"
@@ -39,6 +40,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     kParked,              // Its next request waits, unexecuted, for the gate.
     kBlocked,             // In a blocking command.
     kDeferred,            // Waiting for a LateAnswer.
+    kRelaying,            // All its input goes to another node.
     kClosing,             // Its last replies are leaving.
     kLingering,           // All is sent. Closing on unread input would reset the connection and lose replies.
     kClosed,
@@ -62,6 +64,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   // What few connections need.
   struct Extras {
     LateAnswer late_answer;
+    std::unique_ptr<Relay> relay;
     std::shared_ptr<class PacedExport> exporting;
     std::optional<Imports::Guard> importing;
     std::string migration;                  // The token that it gave to QUORATE HOLD JOIN.

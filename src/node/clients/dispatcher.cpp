@@ -81,6 +81,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
       client.claim->note_backlog(client.position, client.taken_in(), now_);
       if (&client != in_turn_) join(client);
     }
+  } else if (client.state == State::kRelaying) {
+    consumed = client.extras().relay->pass_on(input);
   } else if (client.state == State::kQueued) {
     client.claim->pressure.note_input({input, client.taken_in()}, os::now());
     if (client.claim->take_narrowing(scheduler_))

@@ -53,6 +53,7 @@ class Dispatcher {
   void finish(Connection& client);
   // The link's gateway has open loops among its clients, so it can pass refusals on.
   void note_shed_by_gateway(Connection& link, std::uint64_t count);
+  void relay(Connection& client, std::unique_ptr<Relay> relay);
   // For a handler that has written no reply.
   void defer(Connection& client, LateAnswer answer);
   // Names the running command's reply, which then waits until that ticket has been settled so many more
@@ -111,6 +112,7 @@ class Dispatcher {
   std::optional<Instant> poll(Connection& client);
   std::optional<Instant> poll_parked(Connection& client);
   std::optional<Instant> poll_deferred(Connection& client);
+  std::optional<Instant> poll_relay(Connection& client);
   std::optional<Instant> poll_closing(Connection& client);
   void go_on(Connection& client);
   void run_blocked(Connection& client);

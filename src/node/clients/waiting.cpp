@@ -153,6 +153,8 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
                                                                                  : std::nullopt;
     case State::kParked:
       return poll_parked(client);
+    case State::kRelaying:
+      return poll_relay(client);
     case State::kDeferred:
       return poll_deferred(client);
     case State::kClosing:
@@ -193,6 +195,30 @@ std::optional<Instant> Dispatcher::poll_deferred(Connection& client) {
     return std::min(*next, client.active_at + kAnswerAfterHangUp);
   client.state = State::kClosing;
   return poll_closing(client);
+}
+
+void Dispatcher::relay(Connection& client, std::unique_ptr<Relay> relay) {
+  relay->on_replies = [this, &client](std::string_view bytes) {
+    if (client.ending()) return;
+    client.out().append(bytes);
+    replies_.pass(client, bytes.size());
+  };
+  relay->turn_after_writes();
+  client.turn_after_writes();
+  client.extras().relay = std::move(relay);
+  wait(client, State::kRelaying);
+}
+
+std::optional<Instant> Dispatcher::poll_relay(Connection& client) {
+  Relay& relay = *client.extras().relay;
+  if (!relay.is_open() || client.input_ended()) {
+    relay.close();
+    client.state = State::kClosing;
+    return poll_closing(client);
+  }
+  relay.pause_reading(client.unsent() > Relay::kMostUnsent);
+  client.offer_backlog();
+  return kNever;
 }
 
 std::optional<Instant> Dispatcher::poll_closing(Connection& client) {

@@ -10,6 +10,7 @@
 
 namespace quorate::node {
 
+class Relays;
 class AgentCalls;
 class Folder;
 class Gateways;
@@ -54,6 +55,7 @@ struct FamilyParts {
   struct Gateway {
     Gateways& gateways;
     const serving::Service& service;
+    Relays& relays;
   } gateway;
   struct Info {
     std::function<Figures()> figures;

@@ -4,6 +4,7 @@
 
 #include "node/commands/families.h"
 #include "node/gateways.h"
+#include "node/relays.h"
 #include "os/socket.h"
 #include "resp/refusals.h"
 
@@ -72,6 +73,17 @@ void note_shedding(Call& call) {
   call.reply.raw(answer.view());
 }
 
+void begin_relay(Call& call) {
+  if (!call.session.authenticated) return call.fail(kNotLoggedIn);
+  const FamilyParts::Gateway& parts = gateway_parts(call);
+  const bool fresh = call.may_block && !call.session.gateway && !call.session.subscriptions;
+  auto relay =
+      fresh ? parts.relays.open(call[2], parts.service.router.routing(), call.executor.now()) : nullptr;
+  if (!relay) return call.fail("ERR This node cannot relay this connection to that address");
+  call.reply.ok();
+  client_of(call).dispatcher.relay(client_of(call), std::move(relay));
+}
+
 constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
     {"gateway|epoch", 2, kGatewayFlags, Group::kConnection, kNoKeys, epoch, "",
@@ -80,6 +92,8 @@ constexpr Command kGatewayCommands[] = {
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},
+    {"gateway|relay", 3, kGatewayFlags, Group::kConnection, kNoKeys, begin_relay, "address",
+     "For gateways: passes the rest of this connection to another node of the cluster."},
     {"gateway|shed", 3, kGatewayFlags, Group::kConnection, kNoKeys, note_shedding, "count",
      "For gateways: says how many requests for this node the gateway has shed. The answer is a push."},
 };

@@ -1,0 +1,105 @@
+#include "gateway/core/detours.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorate::gateway {
+namespace {
+
+constexpr Duration kSearchEvery = 50ms;
+// By then the map names the heir of a primary that has failed, so a failover brings no rush of relays.
+constexpr Duration kSearchAfter = 1s;
+constexpr Duration kHeadStartOfDirectWay = 500ms;
+constexpr Duration kTryWayEvery = 1s;
+
+}  // namespace
+
+class Detours::Probe final : public Link {
+ public:
+  Probe(Dialler& dialler, const Address& node, std::shared_ptr<Login> login, const Address& first_hop)
+      : Link(dialler, node, std::move(login), resp::Protocol::kResp2, false, &first_hop) {}
+
+  bool lost = false;
+
+ private:
+  void on_ready() override {}
+  void on_reply(std::string_view /*reply*/) override {}
+  void on_lost(std::string_view /*why*/, bool /*denied*/) override { lost = true; }
+};
+
+Detours::Detours(Dialler& dialler, const ShardMap& map, Directory& directory)
+    : dialler_(dialler), map_(map), directory_(directory) {}
+
+Detours::~Detours() = default;
+
+bool Detours::is_primary(const Address& node) const {
+  return std::ranges::any_of(map_.active(), [&](ShardIndex shard) {
+    return map_[shard].primary == node && map_[shard].state == Shard::State::kServing;
+  });
+}
+
+bool Detours::may_relay(const Address& node) const {
+  return directory_.is_in_touch_with(node) && !dialler_.unreached_since.contains(node);
+}
+
+void Detours::turn(Instant now) {
+  if (now < next_turn_) return;
+  next_turn_ = now + kSearchEvery;
+  std::erase_if(dialler_.unreached_since, [&](const auto& entry) { return !directory_.lists(entry.first); });
+  for (const auto& [node, since] : dialler_.unreached_since) {
+    if (now >= since + kSearchAfter && dialler_.level >= kThirdProtocolLevel && is_primary(node))
+      searches_[node];
+  }
+  for (auto next = searches_.begin(); next != searches_.end();)
+    next = search(next->first, next->second, now) ? std::next(next) : searches_.erase(next);
+}
+
+bool Detours::search(const Address& node, Search& search, Instant now) {
+  const auto unreached = dialler_.unreached_since.find(node);
+  const bool blocked = unreached != dialler_.unreached_since.end() && is_primary(node);
+  const Instant since = blocked ? unreached->second : now;
+  if (dialler_.first_hop_to(node) != node && !(blocked && may_relay(dialler_.first_hop_to(node))))
+    take(node, node);
+  if (!blocked) return false;
+  try_way(search.direct, node, node, now);
+  if (dialler_.first_hop_to(node) != node || now < since + kSearchAfter + kHeadStartOfDirectWay) return true;
+  const Address relay = search.relayed.probe ? search.relayed.probe->first_hop() : directory_.some_node();
+  if (!may_relay(relay)) {
+    search.relayed = {};
+  } else if (try_way(search.relayed, node, relay, now)) {
+    take(node, relay);
+  }
+  return true;
+}
+
+// True once the node has answered that way.
+bool Detours::try_way(Way& way, const Address& node, const Address& first_hop, Instant now) {
+  if (!way.probe && now >= way.next_try) {
+    way = {std::make_unique<Probe>(dialler_, node, directory_.login(), first_hop), now + kTryWayEvery};
+  } else if (way.probe && way.probe->ready()) {
+    return way.probe.reset(), true;
+  } else if (way.probe && (way.probe->lost || way.probe->slow_to_greet(now) ||
+                           (now >= way.next_try && way.probe->is_unacknowledged()))) {
+    way.probe.reset();
+  }
+  return false;
+}
+
+// A subscriber's link that still works stays where it is, since to replace it could close the subscriber.
+void Detours::take(const Address& node, const Address& first_hop) {
+  const bool direct = first_hop == node;
+  direct ? void(dialler_.detours.erase(node)) : void(dialler_.detours[node] = first_hop);
+  dialler_.host.warn(direct ? fmt::format("The detour to the node at {} has ended", node.text())
+                            : fmt::format("Cannot reach the primary at {}, and goes through the node at {}",
+                                          node.text(), first_hop.text()));
+  for (auto next = dialler_.open_links.begin(); next != dialler_.open_links.end();) {
+    const auto [number, link] = *next;
+    const bool stays = dialler_.subscriber_links.contains(number) && may_relay(link->first_hop());
+    if (link->node() == node && link->first_hop() != first_hop && !stays)
+      link->fail("it takes another path now");
+    next = dialler_.open_links.upper_bound(number);
+  }
+}
+
+}  // namespace quorate::gateway
