@@ -27,6 +27,7 @@ struct GatewayOptions {
   net::TlsFiles listen_tls;
   double hold_seconds = 10;
   double doubt_seconds = 30;
+  double slow_seconds = 0.1;
   unsigned memory_mib = 1024;
   unsigned max_clients = 65000;
   std::string io = "auto";
@@ -66,6 +67,7 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   core.version = QUORATE_VERSION;
   core.hold_time = from_seconds(options.hold_seconds);
   core.doubt_time = from_seconds(options.doubt_seconds);
+  core.slow_time = from_seconds(options.slow_seconds);
   core.memory = std::size_t{options.memory_mib} << 20;
 
   require(options.port != 0 || !options.unix_socket.empty(), "--port 0 needs --unix-socket");
@@ -111,6 +113,7 @@ Action define_gateway(Arguments& arguments) {
       .optional("--doubt-time", options->doubt_seconds,
                 "Seconds that a write that may have run is retried before it gets INDOUBT")
       .within(0.1, 60);
+  arguments.optional("--slow-time", options->slow_seconds, "Seconds from which a request goes into the slow log").within(0, 3600);
   arguments.optional("--memory", options->memory_mib, "MiB that all clients' requests and replies may take")
       .within(16, 1 << 20);
   arguments.optional("--maxclients", options->max_clients, "The most client connections").within(1, 1 << 20);

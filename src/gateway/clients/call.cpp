@@ -54,6 +54,7 @@ Command& Call::request() const {
 
 void Call::submit(Command& request) const {
   if (request.hasty) return parts.forwarder.submit(client, request);
+  if (!request.blocks()) request.began_at = now;
   const bool first = client.requests() == 0;
   if (first || client.sole_slot != request.slot)
     client.sole_slot = first ? std::optional(request.slot) : std::nullopt;

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "gateway/core/slow_request.h"
 #include "resp/buffer.h"
 #include "resp/errors.h"
 
@@ -79,6 +80,7 @@ class Host {
   virtual Socket& dial(const Address& node, SocketUser& user) = 0;
   virtual std::uint64_t entropy() = 0;  // No one can guess it from earlier ones.
   virtual void warn(std::string_view line) = 0;
+  virtual void note_slow(const SlowRequest& /*request*/) {}
 
  protected:
   ~Host() = default;

@@ -27,6 +27,7 @@ struct Options {
   Duration doubt_time = 30s;
   // A blocking command waits at a node for this long at most, and is then sent anew.
   Duration longest_block = 20s;
+  Duration slow_time = 100ms;  // A request that takes this long goes into the slow log, unless it blocks.
 
   std::size_t max_clients = 65000;
   std::size_t max_on_trial = 32;              // Further ones, which may yet claim a share.

@@ -21,6 +21,7 @@ class RunningClock final : public Host {
   Socket& dial(const Address& node, SocketUser& user) override { return host_.dial(node, user); }
   std::uint64_t entropy() override { return host_.entropy(); }
   void warn(std::string_view line) override { host_.warn(line); }
+  void note_slow(const SlowRequest& request) override { host_.note_slow(request); }
 
   // How far it is behind the host's clock.
   Duration stalled() const { return stalled_; }

@@ -47,6 +47,7 @@ struct CommandTraits {
   };
 
   std::uint64_t ticket = 0;
+  Instant began_at = kNever;  // For the slow log, which leaves out those with none.
   std::uint32_t part = 0;
   Kind kind = Kind::kRead;
   Carrier carrier = Carrier::kShared;

@@ -4,6 +4,7 @@
 
 #include "base/testing.h"
 #include "gateway/forwarding/encoding.h"
+#include "gateway/forwarding/slow_requests.h"
 #include "gateway/forwarding/timing.h"
 
 namespace quorate::gateway {
@@ -378,6 +379,8 @@ void Sender::settle_as_not_run(Request& request, Instant now) {
 void Sender::settle(Request& request, std::string_view reply, Instant now) {
   const Command& command = request.command();
   Origin& origin = *request.origin;
+  if (now - options_.slow_time >= command.began_at)
+    parts_.dialler.host.note_slow(describe_slow(request, reply, map_, now));
   if (command.is_ordered()) origin.order.remove(request);
   Tags::settle(request);
   if (command.carrier == Command::Carrier::kWatched) parts_.pool.end_watch(origin);

@@ -45,7 +45,7 @@ class Server {
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
                  [this](std::string_view input) {
-                   return serve_http(input, {gateway_, settings_.core, loop_.threads().count()});
+                   return serve_http(input, {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log});
                  }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
@@ -153,6 +153,7 @@ class Server {
     Instant due = std::min(successions_due, gateway_.turn());
     const Instant now = os::now();
     if (now >= next_file_check_) read_files();
+    sockets_.slow_log.tick(now);
     if (!settings_.io_threads) due = std::min(due, scaler_.tick(now, spare_processors_));
     if (is_main_process()) due = std::min(due, service_manager_.tick(now));
     return std::min({due, next_file_check_, doors_.tick(now), sockets_.tick(now)});

@@ -62,8 +62,9 @@ net::http::Response route(const net::http::Request& request, const Site& site) {
   if (request.path == "/live") return {HTTP_STATUS_OK, "live\n"};
   if (request.path == "/ready" && site.gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
   if (request.path == "/ready") return {HTTP_STATUS_SERVICE_UNAVAILABLE, "not in touch with the cluster\n"};
+  if (request.path == "/slow") return {HTTP_STATUS_OK, site.slow_log.text()};
   if (request.path == "/metrics") return {HTTP_STATUS_OK, metrics(site), "text/plain; version=0.0.4"};
-  return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /live or /ready\n"};
+  return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /slow, /live or /ready\n"};
 }
 
 }  // namespace

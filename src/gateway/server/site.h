@@ -1,10 +1,11 @@
-// What a gateway answers to HTTP on its client port: /metrics, /live and /ready.
+// What a gateway answers to HTTP on its client port: /metrics, /slow, /live and /ready.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "gateway/gateway.h"
+#include "gateway/server/slow_log.h"
 
 namespace quorate::gateway {
 
@@ -13,6 +14,7 @@ struct Site {
   const Gateway& gateway;
   const Options& options;
   unsigned io_threads;
+  const SlowLog& slow_log;
 };
 
 // The whole response, or nothing if the request is incomplete.

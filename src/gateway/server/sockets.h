@@ -6,6 +6,7 @@
 #include <map>
 
 #include "gateway/core/host.h"
+#include "gateway/server/slow_log.h"
 #include "net/resolver.h"
 #include "net/stream.h"
 #include "net/tls.h"
@@ -41,6 +42,9 @@ class Sockets final : public Host {
   Socket& dial(const Address& node, SocketUser& user) override;
   std::uint64_t entropy() override { return os::entropy(); }
   void warn(std::string_view line) override;
+  void note_slow(const SlowRequest& request) override { slow_log.add(request); }
+
+  SlowLog slow_log;
 
  private:
   class Connection;

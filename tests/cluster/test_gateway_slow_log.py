@@ -1,0 +1,30 @@
+"""A gateway says which requests were slow, and whether they waited for a node's reply or for a shard."""
+
+import time
+
+from harness import wait_until
+
+
+def test_the_slow_log_tells_a_slow_node_from_a_missing_one(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(slow_time=0.3, hold_time=60, doubt_time=60), cluster.primary()
+
+    def entries(command):
+        lines = [line for line in gateway.http("/slow").splitlines() if f"command={command} " in line]
+        return [dict(field.split("=") for field in line.split()) for line in lines]
+
+    with gateway.connect() as client:
+        assert client.pipeline([("SET", "secret", 1), ("BLPOP", "q", 0.4)]) == ["OK", None]
+        for command, harm, mend in ("INCR", node.pause, node.resume), ("DECR", node.terminate, node.start):
+            harm()
+            read = gateway.metric("commands_total")
+            client.send((command, "secret"))
+            wait_until(lambda: gateway.metric("commands_total") > read, "the request")  # noqa: B023
+            time.sleep(0.5)
+            mend()
+            assert client.read() in (1, 2)
+        (paused,), (missing,) = entries("incr"), entries("decr")
+        assert paused["client"] == str(client.call("CLIENT", "ID")) and paused["outcome"] == "ok"
+    assert float(paused["node-ms"]) > 300 and float(missing["waiting-ms"]) > 300
+    assert not entries("blpop") and "secret" not in gateway.http("/slow")
+    wait_until(lambda: "The slowest: client=" in gateway.log(), "a line in the log")
