@@ -113,7 +113,9 @@ Action define_gateway(Arguments& arguments) {
       .optional("--doubt-time", options->doubt_seconds,
                 "Seconds that a write that may have run is retried before it gets INDOUBT")
       .within(0.1, 60);
-  arguments.optional("--slow-time", options->slow_seconds, "Seconds from which a request goes into the slow log").within(0, 3600);
+  arguments
+      .optional("--slow-time", options->slow_seconds, "Seconds from which a request goes into the slow log")
+      .within(0, 3600);
   arguments.optional("--memory", options->memory_mib, "MiB that all clients' requests and replies may take")
       .within(16, 1 << 20);
   arguments.optional("--maxclients", options->max_clients, "The most client connections").within(1, 1 << 20);

@@ -23,6 +23,14 @@ void limit(Call& call) {
   call.reply.ok();
 }
 
+void pace(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const auto patient = call.integer_between(2, 0, 1);
+  if (!patient) return;
+  call.session.patient = *patient == 1;
+  call.reply.ok();
+}
+
 void run(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   call.session.hears_turns = true;
@@ -75,6 +83,8 @@ constexpr Command kGatewayCommands[] = {
      "the number to ask about again."},
     {"gateway|limit", 3, kFlags, Group::kConnection, kNoKeys, limit, "bytes",
      "For gateways: refuses this link's requests whose replies are larger."},
+    {"gateway|pace", 3, kFlags, Group::kConnection, kNoKeys, pace, "0|1",
+     "For gateways: says whether this link's clients are independent, so that rounds may be spaced out."},
     {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},

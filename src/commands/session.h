@@ -64,8 +64,9 @@ struct Session {
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, so a replica answers its reads.
   bool in_multi = false;
-  bool gateway = false;             // It is a link of a gateway, which routes a transaction as a whole.
-  bool hears_turns = false;         // It has sent GATEWAY RUN, so its messages' ids are whole.
+  bool patient = false;      // It is a gateway's link, and few of its requests are those of eager clients.
+  bool gateway = false;      // It is a link of a gateway, which routes a transaction as a whole.
+  bool hears_turns = false;  // It has sent GATEWAY RUN, so its messages' ids are whole.
   bool proven_operator = false;     // By QUORATE PROVE.
   bool closing = false;             // It sent QUIT: read no more, and close once its replies have left.
   ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, from the third level on.

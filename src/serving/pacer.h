@@ -7,6 +7,7 @@
 
 #include <cstdint>
 
+#include "base/eagerness.h"
 #include "base/time.h"
 
 namespace quorate::serving {
@@ -14,33 +15,28 @@ namespace quorate::serving {
 class Pacer {
  public:
   // A client has sent requests, this long after its last ones.
-  void heard(Duration silence) {
-    ++arrivals_;
-    eager_ += silence < kEagerWithin ? 1 : 0;
-  }
+  void heard(Duration silence) { heard_.count(silence < Eagerness::kWithin); }
+  // A gateway has sent these, and has said that its clients are not eager.
+  void heard_of_patient_clients(std::int64_t requests) { heard_.arrivals += requests; }
   // The least time between rounds: `longest`, or none. Call it every turn.
   Duration pace(Duration longest, Instant now) {
     if (const Duration window = now - window_began_; window >= kWindow) {
-      pays_ = arrivals_ * longest >= kFewestArrivals * window && eager_ * kArrivalsPerEager < arrivals_;
-      idle_ = arrivals_ == 0;
+      pays_ = heard_.arrivals * longest >= kFewestArrivals * window && heard_.is_rare();
+      idle_ = heard_.arrivals == 0;
       window_began_ = now;
-      arrivals_ = eager_ = 0;
+      heard_ = {};
     }
     return pays_ ? longest : Duration::zero();
   }
   // No client has sent anything lately.
-  bool idle() const { return idle_ && arrivals_ == 0; }
+  bool idle() const { return idle_ && heard_.arrivals == 0; }
 
  private:
   static constexpr Duration kWindow = 10ms;
   static constexpr std::int64_t kFewestArrivals = 1;  // In one rest, on average.
-  // A rest adds at most about a tenth to the cycle of a client that is slower than this.
-  static constexpr Duration kEagerWithin = 3ms;
-  static constexpr std::int64_t kArrivalsPerEager = 4;
 
   Instant window_began_{};
-  std::int64_t arrivals_ = 0;
-  std::int64_t eager_ = 0;
+  Eagerness heard_;
   bool pays_ = false;
   bool idle_ = true;
 };

@@ -5,6 +5,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
 
 import pytest
 import redis
@@ -139,6 +140,16 @@ def test_a_watched_transaction_with_a_large_reply_runs(client):
     large = "x" * 300_000
     assert client.pipeline([("SET", "{k}large", large), ("WATCH", "{k}n")]) == ["OK", "OK"]
     assert client.pipeline([("MULTI",), ("INCR", "{k}n"), ("GET", "{k}large"), ("EXEC",)])[-1] == [1, large]
+
+
+def test_a_node_hears_that_the_clients_of_a_busy_link_are_independent(cluster, gateway):
+    for count in range(1, 200, 20):
+        with contextlib.ExitStack() as stack:
+            clients = [stack.enter_context(gateway.connect()) for _ in range(20)]
+            assert all(client.call("PING") == "PONG" for client in clients)
+            time.sleep(0.01)
+            assert [client.call("INCR", cluster.key(0)) for client in clients] == [*range(count, count + 20)]
+    assert cluster.primary().info()["cmdstat_gateway|pace"].startswith("calls=1,")
 
 
 def test_scripts_and_functions_work_on_every_shard(cluster, client):

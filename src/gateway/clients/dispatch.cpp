@@ -45,7 +45,8 @@ Clients::Clients(Parts parts)
 }
 
 std::size_t Clients::read(Client& client, std::string_view input) {
-  const Instant now = client.active_at = parts_.dialler.host.now();
+  const Instant now = parts_.dialler.host.now();
+  client.eager = now - std::exchange(client.active_at, now) < Eagerness::kWithin;
   const resp::RequestLimits limits{kMaxArguments, options_.max_request_bytes, options_.max_request_bytes};
   std::string_view left = input;
   client.position = client.socket->position_after(0);

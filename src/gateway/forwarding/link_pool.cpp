@@ -40,6 +40,17 @@ void DataLink::on_preview() const {
   std::for_each(first, last, [](const Request* request) { request->origin->expect_answer(); });
 }
 
+void DataLink::note_sender(Request& request) {
+  constexpr std::int64_t kSample = 64;
+  senders_.count(request.origin->eager);
+  if (senders_.arrivals < kSample) return;
+  const bool patient = std::exchange(senders_, {}).is_rare();
+  if (!shared || level() < kThirdProtocolLevel || std::exchange(said_patient_, patient) == patient) return;
+  QUORATE_PROBE("a gateway tells a node of its clients' pace");
+  request.sent()->follows_pace = true;
+  send({"GATEWAY", "PACE", patient ? "1" : "0"});
+}
+
 void DataLink::on_ready() {
   greeted = true;
   looks_unacknowledged = 0;
@@ -63,6 +74,7 @@ void DataLink::on_reply(std::string_view reply) {
     if (const auto notice = resp::LoadNotice::parse(reply)) return pool_.user_.on_notice(*this, *notice);
   }
   if (std::exchange(limiting_, false)) return;
+  if (!in_flight.empty() && std::exchange(in_flight.front()->sent()->follows_pace, false)) return;
   if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
   if (!std::exchange(cleaning, false) || reply.starts_with('-'))
     return pool_.drop(*this, "an unexpected reply");

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "base/eagerness.h"
 #include "gateway/core/link.h"
 #include "gateway/forwarding/errors.h"
 #include "gateway/forwarding/origin.h"
@@ -24,6 +25,9 @@ class DataLink final : public Link {
 
   Profile& profile() const { return profile_; }
   bool is_served(Instant now) const { return now < served_at + kSilenceOfSickShard; }
+  // Call it before a request is written. To its node a busy link looks like one eager client, so the link
+  // says whether its clients are.
+  void note_sender(Request& request);
 
   NodeLinks& links;
   const bool shared;
@@ -58,6 +62,8 @@ class DataLink final : public Link {
 
   LinkPool& pool_;
   Profile& profile_;
+  Eagerness senders_;
+  bool said_patient_ = false;
   bool limiting_ = false;  // It awaits the reply to GATEWAY LIMIT.
 };
 

@@ -66,6 +66,7 @@ class Origin {
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
   bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.
   std::optional<Slot> held_back;  // The slot of a command that waits for its requests to end.
+  bool eager = false;             // Its latest input came right after the one before.
   bool is_internal = false;       // It is no client.
 
  protected:

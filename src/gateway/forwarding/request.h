@@ -28,6 +28,7 @@ struct Sent {
   std::uint32_t ahead = 0;    // How many requests were in flight before it.
   bool understood = false;    // The node has accepted that expectation.
   bool overtaken = false;     // Since it was sent, an earlier request has had to go again.
+  bool follows_pace = false;  // The reply to a GATEWAY PACE comes first.
 };
 using Attempt = std::variant<Behind, Waiting, Sent>;
 

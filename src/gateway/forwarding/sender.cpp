@@ -267,6 +267,7 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   link.large_bytes += request.large_reply.bytes;
   if ((link.request_bytes += command.size()) > Loads::kManyBytes && link.shared) [[unlikely]]
     parts_.loads.limit(link, now);
+  link.note_sender(request);
   encode(request, map_, now, options_.longest_block, link.output());
   link.flush();
 }

@@ -45,7 +45,8 @@ class Server {
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
                  [this](std::string_view input) {
-                   return serve_http(input, {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log});
+                   return serve_http(input,
+                                     {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log});
                  }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client

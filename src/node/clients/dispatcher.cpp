@@ -63,7 +63,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
   if (client.state == State::kRunning) {
     read_clocks();
     ++stats_.client_reads;
-    service_.pacer.heard(now_ - std::exchange(client.active_at, now_));
+    const Duration silence = now_ - std::exchange(client.active_at, now_);
+    const std::uint64_t commands_before = stats_.commands;
     reading_ = &client;
     read_end_.reset();
     const bool browses = client.position == 0 && net::http::is_request(input);
@@ -77,6 +78,9 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
       clients_.admit_to_reserve(client);
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
+    client.patient ? service_.pacer.heard_of_patient_clients(
+                         static_cast<std::int64_t>(stats_.commands - commands_before))
+                   : service_.pacer.heard(silence);
     if (client.state == State::kQueued) [[unlikely]] {
       client.claim->note_backlog(client.position, client.taken_in(), now_);
       if (&client != in_turn_) join(client);
