@@ -51,6 +51,7 @@ void Tail::loaded(TailState state) {
 void Tail::open(log::TailMarked opening) {
   if (opening.start == opening.end) before_snapshot_.reset();
   if (before_snapshot_) before_snapshot_ = std::min(*before_snapshot_, opening.end);
+  kept_ = std::min(synced_end(), opening.end);
   syncing_.clear();
   synced_ = {};
   write(std::move(opening));

@@ -36,7 +36,8 @@ class Tail {
   std::optional<TailSummary> summary() const;
   // How much of the stream it has synced under its present id. Zero at first.
   Offset synced() const { return synced_; }
-  Offset synced_end() const { return std::max(synced_, facts().start); }
+  // The same, with what it has kept from earlier ids.
+  Offset synced_end() const { return std::max({synced_, kept_, facts().start}); }
   std::optional<LogIndex::Span> find(Offset offset) const { return state_.index.find(offset); }
 
   void loaded(TailState state);
@@ -64,6 +65,7 @@ class Tail {
   LogMark unsynced_;  // The end of its last record, until a sync is asked for.
   std::deque<std::pair<LogMark, Offset>> syncing_;
   Offset synced_;
+  Offset kept_;
   std::optional<Offset> before_snapshot_;  // Where the part ends that the latest snapshot would replace.
 };
 

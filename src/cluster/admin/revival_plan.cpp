@@ -105,8 +105,7 @@ std::optional<ShardId> RevivalPlanner::awaited_by(const Record& record) const {
 // No scope overrides what a node in reach may hold. An operator who would do without it stops it.
 std::string RevivalPlanner::why_leave_alone(const Record& record, const RecoveryScope& scope) const {
   for (const auto& [id, holding] : holdings_) {
-    if (holding.may_have_data_of(record.shard()) ||
-        (record.logged_by(id) && holding.state == State::kUnread)) {
+    if (holding.may_have_data_of(record.shard()) || (record.anchor && holding.state == State::kUnread)) {
       return fmt::format("{} {}, and may hold its data. {}", map_.name(id), why_unknown(holding.state),
                          holding.state == State::kUnsaved
                              ? "Make room there and run recover again. If you restart that node instead, it "
@@ -125,6 +124,10 @@ std::string RevivalPlanner::why_leave_alone(const Record& record, const Recovery
                            ? "cannot write to its disk. Make room there, or move its folder "
                              "to a sound disk. To do without its data, stop it"
                            : "is stopping, or is marked FAIL. Run recover again once it is back");
+  }
+  if (const NodeEntry* logger = best ? unspliced_tail(map_, record, *best) : nullptr) {
+    return fmt::format("{} has yet to copy the log that {} has kept. Run recover again in a moment",
+                       best->name(), logger->name());
   }
   if (awaits_source(map_, record) && !(best && record.find(best->id))) {
     return fmt::format("Shard {} has yet to keep or give up slots {}. Run recover again once it has",
@@ -210,6 +213,11 @@ std::string RevivalPlanner::risk_to_outsider(const Record& record, const NodeEnt
                         splice_of(data, record.logger->copy)
                             ? "has the latest writes, but they fit only a copy that was last in sync"
                             : "had the latest writes, so first start that node if its folder is intact");
+  }
+  for (const NodeEntry* node : out_of_reach_of(record)) {
+    if (tail_of(*node, record) && !record.logged_by(node->id) && !splice_of(data, node->tail->id))
+      risk += fmt::format(". {} has logged some of them, so first start that node if its folder is intact",
+                          node->name());
   }
   return risk + risk_of_moves(record, survivor);
 }

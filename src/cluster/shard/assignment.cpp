@@ -202,7 +202,8 @@ void Assignment::choose_home() {
   const Record* wished = wanted_shard_ ? map_.record(*wanted_shard_) : nullptr;
   if (wished && wished->retired()) wanted_shard_.reset();
   if (wished && (!holds_nothing(map_, *wished) || map_.live_copies(*wished) > 0)) founding_ = false;
-  const bool stays = !map_.self().draining || (wished && wished->logged_by(map_.id));
+  const bool stays = !map_.self().draining ||
+                     (wished && (wished->logged_by(map_.id) || tail_to_splice(map_, *wished, map_.self())));
   enter(wanted_shard_ && stays ? State(Joining{*wanted_shard_}) : Spare{});
 }
 

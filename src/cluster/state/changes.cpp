@@ -322,7 +322,7 @@ std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntr
 }
 
 std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
-  if (base.retired() || map.live_copies(base) > 0) return std::nullopt;
+  if (base.retired() || map.live_copies(base) > 0 || unspliced_tail(map, base, self)) return std::nullopt;
   // The operator's choice may have lost its data since. It must not then wipe out another survivor's.
   const auto survives = [&](const NodeEntry& node) {
     return node.alive() && node.holds_data_of(base.shard());

@@ -18,8 +18,12 @@ replication::TailProof proof_by_logger(const Record& record, const IdleData& dat
 }
 
 const NodeEntry* tail_to_splice(const Map& map, const Record& record, const NodeEntry& entry) {
-  if (!entry.holds_data_of(record.shard()) || entry.shard != record.shard() || !entry.staying() ||
-      entry.disk_failing || record.find(entry.copy) || map.live_copies(record) > 0)
+  const bool able = entry.shard == record.shard() && entry.alive() && !entry.leaving && !entry.disk_failing;
+  return able ? unspliced_tail(map, record, entry) : nullptr;
+}
+
+const NodeEntry* unspliced_tail(const Map& map, const Record& record, const NodeEntry& entry) {
+  if (!entry.holds_data_of(record.shard()) || record.find(entry.copy) || map.live_copies(record) > 0)
     return nullptr;
   const IdleData& data = *entry.idle_data;
   const NodeEntry* source = nullptr;

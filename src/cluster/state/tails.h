@@ -14,8 +14,10 @@ const replication::Spliced* splice_of(const IdleData& data, CopyId logger);
 // What the record's logger could prove of its tail, if this copy has spliced all of that.
 replication::TailProof proof_by_logger(const Record& record, const IdleData& data);
 
-// The live node whose tail this node's copy is to splice next, or null. A tail that no record names proves
+// A live node whose tail this node's copy has yet to splice, or null. A tail that no record names proves
 // nothing, but it may hold writes that a comparison of logs or an operator's recovery should keep.
+const NodeEntry* unspliced_tail(const Map& map, const Record& record, const NodeEntry& entry);
+// The same, if the node can do that now.
 const NodeEntry* tail_to_splice(const Map& map, const Record& record, const NodeEntry& entry);
 
 // The record names a logger, and nothing shows that it has ended.

@@ -51,6 +51,19 @@ struct Bereft : Story {
   nlohmann::json answer(const std::string& verb, const std::string& request = "") {
     return nlohmann::json::parse(ask(*this, primary(1), verb, request).text);
   }
+  void recover_with_no_loss() {
+    // A joiner would wait long for its silent primary, and the recovery for that joiner.
+    for (const NodeNumber node : nodes([&](NodeNumber each) { return process(each) != nullptr; })) {
+      if (!process(node)->agent().map().self().tail) continue;
+      for (Socket* socket : process(node)->data().sockets()) socket->reset(false);
+    }
+    run_for(1s);
+    const std::size_t writes = history.length(key_of(0));
+    EXPECT_TRUE(recover(*this, primary(1)));
+    ASSERT_TRUE(run_until([&] { return primary(0) == second; }, 5s));
+    run_for(100ms);
+    EXPECT_GE(process(second)->data().lists().read(key_of(0)).length, writes);
+  }
   void finish() {
     network.copy_time = {};
     heal();
@@ -204,9 +217,38 @@ STORY(Logger, ARecoveryKeepsTheLogOfALoggerThatLostPower) {
 
   EXPECT_THAT(story.answer("RECOVER", "{}")["shards"][0]["risk"].get<std::string>(),
               HasSubstr("nothing, unless the logger's disk was rolled back"));
-  const std::size_t writes = story.history.length(story.key_of(0));
-  EXPECT_TRUE(recover(story, story.primary(1)));
-  EXPECT_EQ(story.history.length(story.key_of(0)), writes);
+  story.recover_with_no_loss();
+  story.finish();
+}
+
+STORY(Logger, ACopyThatIsBeingDrainedSplicesBeforeARecovery) {
+  Bereft story;
+  story.kill(story.first);
+  story.run_for(1s);
+  story.process(story.second)
+      ->request("DRAIN", fmt::format(R"({{"node": "{}"}})", story.machine(story.second).folder.id.hex()), {});
+  story.log_writes(Loss::kPause);
+  ASSERT_TRUE(story.process(story.second)->agent().map().self().draining);
+  story.destroy(story.last);
+  story.regain({story.second}, Loss::kPause);
+  story.run_for(5s);
+
+  EXPECT_EQ(story.process(story.second)->data().replica().stats().status.spliced.size(), 1);
+  story.recover_with_no_loss();
+  story.finish();
+}
+
+STORY(Logger, OneWhoseDiskHangsStillServesWhatItHadSynced) {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.process(logger)->pause(Process::Part::kLog);
+  story.run_for(5s);
+  story.destroy(story.last);
+  story.start(story.second);
+  story.run_for(5s);
+
+  story.recover_with_no_loss();
+  story.process(logger)->resume(Process::Part::kLog);
   story.finish();
 }
 
