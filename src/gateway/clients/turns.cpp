@@ -220,24 +220,25 @@ void Turns::sweep(Load& load, Instant now) {
   }
 }
 
-// Shards' turns and the thread's alternate, so that neither kind starves the other.
+// Shards' turns and the thread's alternate, so that neither kind starves the other. Clients that are set aside
+// have only refusals coming, so they get little time while others wait for a shard.
 Instant Turns::turn(Instant now) {
   if (std::exchange(excused_at_, loads_.last_excuse()) != loads_.last_excuse()) thread_.excuse(excused_at_);
+  const bool was_idle = spent_in_round_ < overload::kTimePerTurn;
   for (Load& load : loads_.all()) {
     if (!load.over && !load.queue.empty() && now >= load.next_sweep) sweep(load, now);
   }
   bool served = true;
-  const bool was_idle = spent_in_round_ < overload::kTimePerRound;
   for (spent_in_round_ = 0ns; spent_in_round_ < overload::kTimePerRound && std::exchange(served, false);) {
+    bool any_waits = false;
     for (Load& load : loads_.all()) {
       load.queue.hold_writes(!load.has_room());
-      if (load.queue.has_next() && load.has_room_for_reads(now))
-        serve_next(load.queue, &load, now), served = true;
+      if (load.queue.has_next() && load.has_room_for_reads(now)) serve_next(load.queue, &load, now), served = true;
+      any_waits |= !load.queue.empty();
     }
-    const bool has_time_to_spare = (was_idle && spent_in_round_ == 0ns) || now >= next_turn_of_aside_;
-    if (has_time_to_spare) next_turn_of_aside_ = now + kServeAsideEvery;
-    if (has_time_to_spare ? !thread_.empty() : !thread_.are_all_aside())
-      serve_next(thread_, nullptr, now), served = true;
+    const bool serves_aside = !any_waits || (was_idle && spent_in_round_ == 0ns) || now >= next_turn_of_aside_;
+    if (serves_aside) next_turn_of_aside_ = now + kServeAsideEvery;
+    if (serves_aside ? !thread_.empty() : !thread_.are_all_aside()) serve_next(thread_, nullptr, now), served = true;
     spent_in_round_ += kTimeToRefuse;
   }
   spent_in_round_ = 0ns;
