@@ -29,6 +29,8 @@ class Window {
   }
   // For each reply while clients wait for room. It grows by an eighth in each round trip.
   void widen() { size_ += 1.0 / 8; }
+  // For each reply while requests queue for the link itself, where the node cannot see them.
+  void narrow(std::size_t in_flight) { size_ = std::clamp(static_cast<double>(in_flight), kSmallest, size_); }
 
  private:
   static constexpr double kSmallest = 2;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kKeepIdleLoad = 1s;
 constexpr Duration kReportSheddingEvery = 250ms;
+constexpr std::size_t kCongestedLink = 2 << 20;  // More than one round adds.
 constexpr Duration kCheapestRequest = 2us;
 
 }  // namespace
@@ -54,7 +55,11 @@ void Loads::note_reply(DataLink& link, const Request& request, std::size_t reply
   if (!cost) cost = std::make_shared<overload::RequestCost>();
   cost->add(kCheapestRequest + overload::time_to_move(request.command().size() + reply_bytes));
   if (link.last_cost != cost) link.last_cost = cost;
-  if (!load->queue.empty()) load->window.widen();
+  if (link.unsent_bytes() > kCongestedLink) {
+    load->window.narrow(link.links.shared_requests());
+  } else if (!load->queue.empty()) {
+    load->window.widen();
+  }
 }
 
 void Loads::end(Load& load) {

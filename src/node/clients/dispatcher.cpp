@@ -82,7 +82,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
                          static_cast<std::int64_t>(stats_.commands - commands_before))
                    : service_.pacer.heard(silence);
     if (client.state == State::kQueued) [[unlikely]] {
-      client.claim->note_backlog(client.position, client.taken_in(), now_);
+      const bool was_unread = client.gateway && client.claim->pressure.overflows();
+      client.claim->note_backlog(client.position, was_unread ? client.arrived() : client.taken_in(), now_);
       if (&client != in_turn_) join(client);
     }
   } else if (client.state == State::kRelaying) {

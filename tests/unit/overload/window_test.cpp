@@ -27,6 +27,14 @@ TEST(Window, ItNeverClosesAndGrowsWithEachReply) {
   EXPECT_TRUE(window.has_room(11));
 }
 
+TEST(Window, ACongestedLinkIsNotRefilled) {
+  Window window(500);
+  window.narrow(499);
+  EXPECT_FALSE(window.has_room(499));
+  window.narrow(800);
+  EXPECT_FALSE(window.has_room(499));
+}
+
 TEST(RequestCost, TheFirstRequestSetsItAndLaterOnesMoveIt) {
   RequestCost cost;
   cost.add(2us);
