@@ -220,8 +220,8 @@ void Turns::sweep(Load& load, Instant now) {
   }
 }
 
-// Shards' turns and the thread's alternate, so that neither kind starves the other. Clients that are set aside
-// have only refusals coming, so they get little time while others wait for a shard.
+// Shards' turns and the thread's alternate, so that neither kind starves the other. Clients that are set
+// aside have only refusals coming, so they get little time while others wait for a shard.
 Instant Turns::turn(Instant now) {
   if (std::exchange(excused_at_, loads_.last_excuse()) != loads_.last_excuse()) thread_.excuse(excused_at_);
   const bool was_idle = spent_in_round_ < overload::kTimePerTurn;
@@ -233,12 +233,15 @@ Instant Turns::turn(Instant now) {
     bool any_waits = false;
     for (Load& load : loads_.all()) {
       load.queue.hold_writes(!load.has_room());
-      if (load.queue.has_next() && load.has_room_for_reads(now)) serve_next(load.queue, &load, now), served = true;
+      if (load.queue.has_next() && load.has_room_for_reads(now))
+        serve_next(load.queue, &load, now), served = true;
       any_waits |= !load.queue.empty();
     }
-    const bool serves_aside = !any_waits || (was_idle && spent_in_round_ == 0ns) || now >= next_turn_of_aside_;
+    const bool serves_aside =
+        !any_waits || (was_idle && spent_in_round_ == 0ns) || now >= next_turn_of_aside_;
     if (serves_aside) next_turn_of_aside_ = now + kServeAsideEvery;
-    if (serves_aside ? !thread_.empty() : !thread_.are_all_aside()) serve_next(thread_, nullptr, now), served = true;
+    if (serves_aside ? !thread_.empty() : !thread_.are_all_aside())
+      serve_next(thread_, nullptr, now), served = true;
     spent_in_round_ += kTimeToRefuse;
   }
   spent_in_round_ = 0ns;

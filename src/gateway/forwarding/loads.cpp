@@ -57,7 +57,7 @@ void Loads::note_reply(DataLink& link, const Request& request, std::size_t reply
   if (link.last_cost != cost) link.last_cost = cost;
   if (link.unsent_bytes() > kCongestedLink) {
     load->window.narrow(link.links.shared_requests());
-  } else if (!load->queue.empty()) {
+  } else if (!load->queue.empty() && request.last_send.at <= load->needed_at) {
     load->window.widen();
   }
 }
@@ -74,7 +74,7 @@ void Loads::turn(Instant now) {
       end(load);
       continue;
     }
-    if (!load.queue.empty()) load.needed_at = now;
+    if (!load.queue.empty() && !load.has_room()) load.needed_at = now;
     load.heard_at = std::max(load.links.heard_at(), dialler_.said_busy_at(link->node()));
     if (QUORATE_BROKEN("shed_in_silence")) load.heard_at = now;
     if (std::exchange(load.excused_at, last_excuse_) != last_excuse_ && !QUORATE_BROKEN("shed_backlog"))

@@ -30,8 +30,8 @@ struct Load {
   const ShardIndex shard;
   overload::Window window;
   overload::Scheduler queue;
-  Instant needed_at;
-  Instant heard_at;  // From its node. Only the wait until then is overload, since the node may have failed.
+  Instant needed_at;  // When its window last held a client back, or its node last told of a wait.
+  Instant heard_at;   // From its node. Only the wait until then is overload, since the node may have failed.
   Instant excused_at = Instant::min();
   Instant next_sweep = Instant::min();
   Instant next_report = Instant::min();
