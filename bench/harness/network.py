@@ -5,7 +5,7 @@ import ctypes
 import os
 import re
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import product
 
 from .process import Server
@@ -37,6 +37,17 @@ def add_rules(hook: str, *rules: str) -> None:
 def drop_packets(*matches: str) -> None:
     """Drops the arriving packets that fit any of these nftables expressions."""
     add_rules("input", *(f"{match} drop" for match in matches))
+
+
+def count_packets(match: str) -> Callable[[], int]:
+    """Counts the leaving packets that fit this nftables expression. A network can have one such count."""
+    add_rules("output", f"{match} counter")
+
+    def count() -> int:
+        rules = subprocess.check_output(["nft", "list", "chain", "ip", "test", "output"], text=True)
+        return int(rules.split("counter packets ")[1].split()[0])
+
+    return count
 
 
 def in_group(number: int) -> list[str]:

@@ -38,6 +38,11 @@ Address Address::bus() const {
           static_cast<std::uint16_t>(bus_port == 0 ? port + kBusPortOffset : bus_port)};
 }
 
+bool Address::bus_has_name() const {
+  const std::string& name = bus_host.empty() ? host : bus_host;
+  return name.find(':') == std::string::npos && name.find_first_not_of("0123456789.") != std::string::npos;
+}
+
 Address Address::with_bus(const Address& bus) const {
   return {host, port, bus.port == port + kBusPortOffset ? std::uint16_t{0} : bus.port,
           bus.host == host ? "" : bus.host};

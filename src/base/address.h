@@ -25,6 +25,7 @@ struct Address {
   std::string text() const;
   std::string text_with_bus() const;  // Adds only what is not the default.
   Address bus() const;
+  bool bus_has_name() const;  // Its bus is not given by an IP address.
   Address with_bus(const Address& bus) const;
 
   QUORATE_FIELDS(host, port, bus_port, bus_host)

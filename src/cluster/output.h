@@ -24,7 +24,8 @@ inline constexpr std::size_t kMaxDatagram = 1280 - 48 - 40;
 struct Datagram {
   Address to;
   std::string bytes;
-  RunId run;  // The one that is thought to be there, if any.
+  RunId run;                 // The one that is thought to be there, if any.
+  bool follows_run = false;  // If that run has been heard at another address, the datagram goes there.
 };
 
 // Kept in memory that outlives the process but not the machine's power, so no backup has it. It shows that a

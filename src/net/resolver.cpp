@@ -15,8 +15,6 @@ namespace quorate::net {
 namespace {
 
 constexpr Duration kAnswerLife = 1s;
-// In a failover a node speaks to every host, and would otherwise renew all their names at that moment.
-constexpr Duration kRenewalsApart = 100ms;
 constexpr unsigned kMaxThreads = 8;
 constexpr std::size_t kMaxOthers = 4;
 
@@ -27,6 +25,7 @@ struct Resolver::Shared : std::enable_shared_from_this<Shared> {
     std::string number;  // Empty until the first answer.
     std::vector<std::string> others;
     Instant renew_at{};
+    Instant awaited_until{};
     bool failing = false;
   };
 
@@ -61,7 +60,8 @@ struct Resolver::Shared : std::enable_shared_from_this<Shared> {
       name.others.clear();
       std::sample(numbers.begin() + 1, numbers.end(), std::back_inserter(name.others), kMaxOthers,
                   Random(os::entropy()));
-      if (std::exchange(name.number, numbers.front()).empty() && on_answer) on_answer();
+      const bool awaited = std::exchange(name.awaited_until, {}) != Instant();
+      if ((std::exchange(name.number, numbers.front()).empty() || awaited) && on_answer) on_answer();
     }
     --threads;
   }
@@ -105,6 +105,22 @@ std::optional<os::Endpoint> Resolver::find(const Address& address, Instant now) 
     shared_->ask(address.host);
   }
   return os::Endpoint::numeric({name.number, address.port});
+}
+
+std::optional<os::Endpoint> Resolver::find_fresh(const Address& address, Instant now) {
+  if (const auto endpoint = os::Endpoint::numeric(address)) return endpoint;
+  const std::lock_guard lock(shared_->mutex);
+  Shared::Name& name = shared_->names[address.host];
+  if (now >= name.renew_at) {
+    if (!name.failing) name.awaited_until = now + kWaitForRenewal;
+    shared_->ask(address.host);
+  }
+  return now < name.awaited_until ? std::nullopt : os::Endpoint::numeric({name.number, address.port});
+}
+
+void Resolver::renew(const Address& address) {
+  const std::lock_guard lock(shared_->mutex);
+  if (shared_->names[address.host].renew_at != kNever) shared_->ask(address.host);
 }
 
 std::vector<os::Endpoint> Resolver::others(const Address& address) {

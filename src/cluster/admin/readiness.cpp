@@ -57,8 +57,22 @@ std::vector<NodeId> Readiness::peers() const {
   return nodes;
 }
 
+// A voter that has not heard from this run would probe it by a name that may lag, and call it FAIL.
+void Readiness::greet_voters() {
+  if (!map_.formed() || !map_.self().address.bus_has_name()) return;
+  if (greetings_.unfired())
+    greetings_.start(timers_.now(), timing_.seed_repeat_first, timing_.seek_seeds_for);
+  if (!greetings_.fire(timers_)) return;
+  std::vector<NodeId> voters;
+  for (const Seat& seat : map_.roll().seats) {
+    if (seat.node != map_.id) voters.push_back(seat.node);
+  }
+  outbox_.send(voters, News{.nodes = {map_.self()}});
+}
+
 void Readiness::turn() {
   if (arrived_) return;
+  greet_voters();
   if (const std::optional<ShardId> shard = assignment_.wanted_shard()) held_.insert(*shard);
   if (!own_obstacle().empty()) return;
   if (revision_.advance(map_, timers_, timing_.survey_pace(map_.nodes().size()))) {

@@ -20,6 +20,7 @@ class Readiness {
       : map_(map),
         timing_(timing),
         timers_(timers),
+        outbox_(outbox),
         store_(store),
         assignment_(assignment),
         peers_(map, timing, timers, outbox, learner, map.run.value) {}
@@ -28,8 +29,13 @@ class Readiness {
   void turn();
 
   std::string obstacle() const;  // Empty if the node is ready.
+  // Its name does not lead several of its peers here yet, so clients would not find it either.
+  bool name_lags() const {
+    return !arrived_ && map_.self().address.bus_has_name() && peers_.awaited().size() > 1;
+  }
 
  private:
+  void greet_voters();
   std::string_view own_obstacle() const;
   bool concerns(const Record& record) const;
   std::string shortage() const;
@@ -38,9 +44,11 @@ class Readiness {
   const LocalMap& map_;
   const Timing& timing_;
   Timers& timers_;
+  Outbox& outbox_;
   const AcceptorStore& store_;
   const Assignment& assignment_;
   Muster peers_;
+  Backoff greetings_;
   std::set<ShardId> held_;  // Those that its folder named, or that it has been given since.
   PacedRevision revision_;
   std::uint64_t reviewed_ = 0;  // The map's revision for which `whole_` holds.

@@ -34,8 +34,7 @@ unsigned Lag::stretch() {
     second = std::max(second, std::min(slowest, answer.took));
     slowest = std::max(slowest, answer.took);
   }
-  // A probe and its answer each wait for a bus thread, and a node knows its own waits before any answer.
-  const Duration round_trip = std::max(second, 2 * truce_.bus_wait());
+  const Duration round_trip = std::max(second, truce_.likely_delay());
   return std::min<std::int64_t>(1 + round_trip / usual_.late_answer, Timing::kLongestStretch);
 }
 

@@ -20,8 +20,12 @@ class Truce {
 
   Instant until() const { return std::max(data_.until(), bus_.until()); }
   bool holds() const { return !timers_.reached(until()); }
-  // The longest, lately. Other nodes' answers may be waiting as long for their own bus threads.
-  Duration bus_wait() const { return bus_.wait(timers_.now()); }
+  // How long other nodes' answers may be waiting for a processor, to go by this node's own waits. A scheduler
+  // keeps a few threads waiting far longer than most. The data thread's waits count for less, since a bus
+  // thread may outrank it.
+  Duration likely_delay() const {
+    return 4 * std::max(bus_.wait(timers_.now()), std::min<Duration>(data_.wait(timers_.now()), 50ms));
+  }
 
  private:
   const Timers& timers_;

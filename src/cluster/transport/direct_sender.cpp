@@ -17,12 +17,12 @@ Header DirectSender::header() const {
           .highest_level = map_.self().highest_level};
 }
 
-void DirectSender::emit(const Address& to, std::uint64_t key, RunId run, std::string_view head,
-                        std::span<const std::string> bodies) {
+void DirectSender::emit(const Address& to, std::uint64_t key, RunId run, bool follows_run,
+                        std::string_view head, std::span<const std::string> bodies) {
   for (const std::string& body : bodies) {
     std::string bytes = make_datagram(key, head, body);
     QUORATE_CHECK(bytes.size() <= kMaxDatagram);
-    datagrams_.push_back({to, std::move(bytes), run});
+    datagrams_.push_back({to, std::move(bytes), run, follows_run});
   }
 }
 
@@ -34,20 +34,20 @@ void DirectSender::send(std::span<const NodeId> to, const Message& message) {
     if (node == map_.id) {
       loopback_.push_back({Sender{header(), map_.self().address}, message});
     } else if (const NodeEntry* entry = map_.node(node)) {
-      emit(entry->address, key_of(node), entry->run, head, bodies);
+      emit(entry->address, key_of(node), entry->run, true, head, bodies);
     }
   }
 }
 
 void DirectSender::send_to_address(const Address& to, const Message& message) {
-  if (may_send_unasked(map_, message)) emit(to, 0, {}, encoded(header()), datagram_bodies(message));
+  if (may_send_unasked(map_, message)) emit(to, 0, {}, false, encoded(header()), datagram_bodies(message));
 }
 
 void DirectSender::reply(const Sender& to, const Message& message, const Header& as) {
   if (to.node == map_.id && to.run == map_.run) {
     loopback_.push_back({Sender{as, map_.self().address}, message});
   } else {
-    emit(to.address, key_of(to.node), to.run, encoded(as), datagram_bodies(message));
+    emit(to.address, key_of(to.node), to.run, false, encoded(as), datagram_bodies(message));
   }
 }
 

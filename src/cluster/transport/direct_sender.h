@@ -31,7 +31,7 @@ class DirectSender {
   std::vector<Datagram> take_datagrams() { return std::exchange(datagrams_, {}); }
 
  private:
-  void emit(const Address& to, std::uint64_t key, RunId run, std::string_view head,
+  void emit(const Address& to, std::uint64_t key, RunId run, bool follows_run, std::string_view head,
             std::span<const std::string> bodies);
 
   const LocalMap& map_;

@@ -14,6 +14,8 @@ constexpr int kSocketBufferBytes = 4 << 20;
 constexpr unsigned kBatch = 16;
 constexpr unsigned kBatchesPerTurn = 32;
 constexpr int kSendAttempts = 4;
+// After that a translated address may have lapsed, so datagrams go to the name as well.
+constexpr Duration kSightingIsSureFor = 1s;
 constexpr std::size_t kMaxPeers = 16384;
 constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + DatagramAuth::kOverhead;
 static_assert(kLargestDatagram <= 1280 - 48);
@@ -50,17 +52,27 @@ DatagramPort::Peer& DatagramPort::peer_at(const os::Endpoint& endpoint) {
 }
 
 void DatagramPort::send(const cluster::Datagram& datagram, Instant now) {
-  const auto& [to, payload, run] = datagram;
-  const auto endpoint = resolver_.find(to.bus(), now);
+  const auto endpoint = resolver_.find(datagram.to.bus(), now);
+  if (const auto* seen = datagram.follows_run ? book_.elsewhere(datagram.run, endpoint) : nullptr) {
+    send_to(seen->from, datagram, now);
+    if (now < seen->at + kSightingIsSureFor) return;
+  }
   if (!endpoint) return;
-  Peer& peer = peer_at(*endpoint);
-  if (std::ranges::find(peer.spellings, to) == peer.spellings.end()) peer.spellings.push_back(to);
-  if (run && std::exchange(peer.run, run) != run) peer.name = run.value;
-  transmit(*endpoint, auth_.close(peer.name, payload, now));
-  if (run) return;
+  send_to(*endpoint, datagram, now);
+  if (datagram.run) return;
   // A seed's name may stand for many nodes, and its first address be a dead one's or this node's own.
-  for (const os::Endpoint& other : resolver_.others(to.bus()))
-    transmit(other, auth_.close(peer_at(other).name, payload, now));
+  for (const os::Endpoint& other : resolver_.others(datagram.to.bus()))
+    transmit(other, auth_.close(peer_at(other).name, datagram.bytes, now));
+}
+
+void DatagramPort::send_to(const os::Endpoint& endpoint, const cluster::Datagram& datagram, Instant now) {
+  Peer& peer = peer_at(endpoint);
+  if (datagram.run && std::exchange(peer.run, datagram.run) != datagram.run) {
+    peer.name = datagram.run.value;
+    std::erase_if(peer.spellings, std::mem_fn(&Address::bus_has_name));  // The address has passed to another.
+  }
+  if (std::ranges::count(peer.spellings, datagram.to) == 0) peer.spellings.push_back(datagram.to);
+  transmit(endpoint, auth_.close(peer.name, datagram.bytes, now));
 }
 
 // The kernel reports an earlier datagram's refusal by failing the next call, whoever that is for.
@@ -116,7 +128,21 @@ void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
       return transmit(from, auth_.close(opened.sender, opened.payload, now));
     case kFresh:
       peer_at(from).name = opened.sender;
+      book_.heard(RunId(opened.sender), from, now);
       return events_.received(node_with_bus_at(from.address()), opened.payload);
+  }
+}
+
+// A closed port says nothing of a run that is known to be at another.
+void DatagramPort::refused(const os::Endpoint& endpoint) {
+  const Instant now = os::now();
+  const Peer& peer = peer_at(endpoint);
+  for (const Address& spelling : peer.spellings) {
+    const std::optional<os::Endpoint> answer = resolver_.find(spelling.bus(), now);
+    const AddressBook::Sighting* seen = book_.elsewhere(peer.run, answer);
+    const bool is_there = seen ? now < seen->at + kSightingIsSureFor && !book_.elsewhere(peer.run, endpoint)
+                               : answer && answer->address() == endpoint.address();
+    if (is_there) events_.refused(spelling);
   }
 }
 
@@ -128,10 +154,7 @@ void DatagramPort::read_refusals() {
     if (::recvmsg(socket_.fd(), &message, MSG_ERRQUEUE) < 0) break;
     const cmsghdr* header = CMSG_FIRSTHDR(&message);
     if (header == nullptr || load<sock_extended_err>(CMSG_DATA(header)).ee_errno != ECONNREFUSED) continue;
-    for (const Address& spelling :
-         peer_at({reinterpret_cast<sockaddr*>(&to), message.msg_namelen}).spellings) {
-      events_.refused(spelling);
-    }
+    refused({reinterpret_cast<sockaddr*>(&to), message.msg_namelen});
   }
   os::socket_error(socket_.fd());  // Clears an error that did not fit in the queue.
 }

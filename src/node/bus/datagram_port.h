@@ -9,6 +9,7 @@
 #include "cluster/output.h"
 #include "net/loop.h"
 #include "net/resolver.h"
+#include "node/bus/address_book.h"
 #include "node/bus/datagram_auth.h"
 #include "node/stats.h"
 
@@ -26,6 +27,7 @@ class DatagramPort {
                BusStats& stats, Events events);
 
   void use_secrets(std::span<const std::string> secrets) { auth_.use_secrets(secrets); }
+  void follow(const cluster::Map& map, Instant now) { book_.follow(map, now); }  // As AddressBook::follow.
   // The datagram is lost if the name is not resolved yet or the socket is full.
   void send(const cluster::Datagram& datagram, Instant now);
 
@@ -37,14 +39,17 @@ class DatagramPort {
   };
 
   Peer& peer_at(const os::Endpoint& endpoint);
+  void send_to(const os::Endpoint& endpoint, const cluster::Datagram& datagram, Instant now);
   void transmit(const os::Endpoint& to, std::string_view datagram);
   void receive_some();
   void handle(const os::Endpoint& from, std::string_view datagram);
   void read_refusals();
+  void refused(const os::Endpoint& endpoint);
 
   net::ReadWatch socket_;
   DatagramAuth auth_;
   net::Resolver& resolver_;
+  AddressBook book_{resolver_};
   BusStats& stats_;
   Events events_;
   absl::flat_hash_map<std::string, Peer> peers_;  // By the endpoint's bytes.
