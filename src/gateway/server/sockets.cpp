@@ -159,7 +159,7 @@ Socket& Sockets::dial(const Address& node, SocketUser& user) {
 
 // Returns true if it has told the user of a failure.
 bool Sockets::connect(Connection& connection, Instant now) {
-  std::optional<os::Endpoint> endpoint = resolver_.find(connection.node, now);
+  std::optional<os::Endpoint> endpoint = resolver_.find_fresh(connection.node, now);
   if (!endpoint) return false;
   // A name may stand for several nodes, some of them dead.
   if (const auto others = resolver_.others(connection.node); !others.empty()) {
@@ -193,6 +193,7 @@ Instant Sockets::tick(Instant now) {
     connection.move_to(undialled_);
     if (connect(connection, now)) due = now;
   }
+  if (!undialled_.empty()) due = std::min(due, now + net::Resolver::kWaitForRenewal);
   for (auto next = finishing_.begin(); next != finishing_.end();) {
     Connection& connection = *next++;
     finish(connection, now) ? connection.drop() : void(due = std::min(due, now + net::Linger::kAskEvery));
