@@ -16,6 +16,8 @@ constexpr std::size_t kGroupsToConvict = 6;
 constexpr std::size_t kGroupsToAcquit = 8;
 constexpr std::size_t kOdds = 8;
 constexpr std::size_t kFewLosses = 3;
+constexpr std::size_t kLossesToConvict = 12;
+constexpr std::size_t kGapsToConvict = 6;
 constexpr Duration kOvertakenBy = 50ms;
 // Longer than a slice of the stream, since the noise of both ends adds up, and a hand-over costs more than a
 // drop.
@@ -55,6 +57,27 @@ std::pair<std::size_t, std::size_t> PathTest::skipped() const {
   for (; due < echoes_.size() && echoes_[due].sent + kOvertakenBy < answered; ++due)
     lost += echoes_[due].answered[kSuspect] == kNever;
   return {lost, due};
+}
+
+std::size_t PathTest::gaps(Path path) const {
+  std::size_t count = 0;
+  for (std::size_t next = 1; next < echoes_.size(); ++next)
+    count += echoes_[next - 1].answered[path] == kNever && echoes_[next].answered[path] != kNever;
+  return count;
+}
+
+bool PathTest::both_lose() const { return gaps(kSuspect) > 0 && gaps(kControl) > 0; }
+
+// Loss needs no bar, and so no wait for an echo to cross one. Were both paths alike, the odds of this would
+// be one in 4,000.
+bool PathTest::loses_far_more(Instant now) const {
+  const Duration limit = std::max(control_bar(now), 4 * quickest());
+  const auto lost = [&](Path path) {
+    return static_cast<std::size_t>(std::ranges::count_if(
+        echoes_, [&](const Echo& echo) { return echo.answered[path] == kNever && now - echo.sent > limit; }));
+  };
+  return gaps(kSuspect) >= kGapsToConvict && 5 * lost(kSuspect) >= echoes_.size() &&
+         lost(kSuspect) >= kLossesToConvict + kOdds * lost(kControl);
 }
 
 bool PathTest::skips() const {
@@ -143,6 +166,7 @@ std::size_t PathTest::late_groups(Path path, Duration bar, Instant since, Instan
 }
 
 PathTest::Finding PathTest::judge(Instant now) const {
+  if (echoes_.size() > kLossesToConvict && loses_far_more(now)) return Finding::kWorse;
   if (echoes_.size() < kGroupsToConvict * kGroup) return Finding::kOpen;
   const Duration limit = bar(now);
   // A younger echo cannot be late yet.
@@ -173,7 +197,7 @@ std::string PathTest::describe(Instant now) const {
                        to_millis(over_groups(kSuspect, 25, *span, now)),
                        to_millis(over_groups(kControl, 50, *span, now)));
   }
-  const Duration limit = bar(now);
+  const Duration limit = loses_far_more(now) ? control_bar(now) : bar(now);
   const auto late = [&](Path path) {
     return std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(path, now) > limit; });
   };

@@ -38,6 +38,7 @@ class PathTest {
   bool drops() const;  // It has left over a tenth of the echoes unanswered.
   // The same, of those that it has shown to be lost by answering one that was sent much later.
   bool skips() const;
+  bool both_lose() const;  // Then the trouble may be at this end.
   Finding judge(Instant now) const;
   bool exhausted(Instant now) const;  // More echoes would be of no use.
   std::string describe(Instant now) const;
@@ -51,11 +52,14 @@ class PathTest {
   };
 
   std::pair<std::size_t, std::size_t> skipped() const;  // So many of so many.
+  // The gaps among its answers. Each is one loss or more in a row, and no stall makes one.
+  std::size_t gaps(Path path) const;
   Duration percentile(Path path, std::size_t percent, Instant now) const;
   Duration control_bar(Instant now) const;
   Duration bar(Instant now) const;
   Duration over_groups(Path path, int percent, Duration span, Instant now) const;
   std::optional<Duration> steadily_slow(Instant now) const;  // The span over which it is.
+  bool loses_far_more(Instant now) const;
   bool looks_worse(Instant now) const;
   std::size_t late_groups(Path path, Duration bar, Instant since, Instant now) const;
 

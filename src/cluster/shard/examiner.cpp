@@ -34,6 +34,13 @@ void Examiner::on(const replication::Sluggish& sluggish) {
   repeat_at_ = timers_.now();
 }
 
+// A stream that waits to send one packet again counts few losses, so the echoes may show them first.
+void Examiner::heed_own_losses() {
+  const Record* record = follower_check_.take_own_losses() ? map_.led_record() : nullptr;
+  if (record && timers_.reached(repeat_at_ + timing_.lag_lasts))
+    on(replication::Sluggish{record->tenure, Symptom::kLateAnswers, timing_.unrequested_bar});
+}
+
 void Examiner::repeat_request() {
   if (repeats_left_ == 0 || !timers_.reached_or_wake(repeat_at_)) return;
   --repeats_left_;
@@ -195,6 +202,7 @@ void Examiner::on(const Sender& from, const StepDown& request) {
 }
 
 void Examiner::turn() {
+  heed_own_losses();
   repeat_request();
   if (examination_ && !examine(*examination_)) examination_.reset();
   press_overdue_relief();

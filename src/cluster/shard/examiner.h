@@ -55,6 +55,7 @@ class Examiner {
 
   bool calm() const;
   bool quiet_since(const NodeId& node, Instant since, Duration at_least = {}) const;
+  void heed_own_losses();
   void repeat_request();
   void begin(const Record& record);
   void convict(Tenure tenure, Sidelined why, Duration patience);

@@ -57,6 +57,7 @@ bool FollowerCheck::pursue(Check& check) {
   if (!timers_.reached_or_wake(check.next_echo)) return true;
   const Instant now = timers_.now();
   PathTest& test = check.test;
+  own_losses_ |= test.both_lose();
   const PathTest::Finding finding = test.judge(now);
   if (finding == PathTest::Finding::kWorse && test.drops()) {
     QUORATE_PROBE("follower_loses_echoes");

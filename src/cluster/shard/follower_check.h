@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "cluster/detection/path_test.h"
 #include "cluster/detection/truce.h"
@@ -29,6 +30,8 @@ class FollowerCheck {
   void on(const replication::Evict& evict);  // Passes it on, or not yet.
   void on(const Sender& from, const Echo& answer);
   void turn();
+  // Whether echoes to two followers have been lost since the last call, which points at the primary itself.
+  bool take_own_losses() { return std::exchange(own_losses_, false); }
 
  private:
   struct Check {
@@ -51,6 +54,7 @@ class FollowerCheck {
   const Truce& truce_;
   PendingChanges& pending_;
   std::map<NodeId, Check> checks_;
+  bool own_losses_ = false;
   std::uint32_t number_ = 1U << 31;  // Apart from those of the Examiner.
 };
 
