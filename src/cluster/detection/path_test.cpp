@@ -66,7 +66,10 @@ std::size_t PathTest::gaps(Path path) const {
   return count;
 }
 
-bool PathTest::both_lose() const { return gaps(kSuspect) > 0 && gaps(kControl) > 0; }
+bool PathTest::both_lose() const {
+  const std::size_t suspect = gaps(kSuspect), control = gaps(kControl);
+  return suspect > 0 && 4 * std::min(suspect, control) >= std::max(suspect, control);
+}
 
 // Loss needs no bar, and so no wait for an echo to cross one. Were both paths alike, the odds of this would
 // be one in 4,000.
@@ -82,7 +85,7 @@ bool PathTest::loses_far_more(Instant now) const {
 
 bool PathTest::skips() const {
   const auto [lost, due] = skipped();
-  return lost >= kFewLosses && 10 * lost > due;
+  return (lost >= kFewLosses && 10 * lost > due) || (gaps(kSuspect) >= kGapsToConvict && drops());
 }
 
 Duration PathTest::quickest() const {

@@ -19,9 +19,9 @@ bool Examiner::quiet_since(const NodeId& node, Instant since, Duration at_least)
   return found != quiet_.end() && found->second.reported >= since && found->second.length >= at_least;
 }
 
-// Just after a failure everything is late, and the bus has better things to do.
+// Just after a failure in a large cluster everything is late, and the bus has better things to do.
 bool Examiner::calm() const {
-  return timers_.reached(learner_.last_trouble() + timing_.examine_after_trouble);
+  return !outbox_.large_roll() || timers_.reached(learner_.last_trouble() + timing_.examine_after_trouble);
 }
 
 void Examiner::on(const replication::Sluggish& sluggish) {
@@ -36,7 +36,7 @@ void Examiner::on(const replication::Sluggish& sluggish) {
 
 // A stream that waits to send one packet again counts few losses, so the echoes may show them first.
 void Examiner::heed_own_losses() {
-  const Record* record = follower_check_.take_own_losses() ? map_.led_record() : nullptr;
+  const Record* record = follower_check_.has_own_losses() ? map_.led_record() : nullptr;
   if (record && timers_.reached(repeat_at_ + timing_.lag_lasts))
     on(replication::Sluggish{record->tenure, Symptom::kLateAnswers, timing_.unrequested_bar});
 }

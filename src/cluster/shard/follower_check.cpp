@@ -31,6 +31,7 @@ void FollowerCheck::on(const replication::Evict& evict) {
   const Record* record = map_.led_record();
   const Member* member = record ? record->find(evict.copy) : nullptr;
   if (evict.early && truce_.holds()) return QUORATE_PROBE("truce_spares_a_follower");
+  if (evict.early == Symptom::kLateAnswers && has_own_losses()) return;
   if (evict.if_host_is_slow && !(member && host_is_slow(map_, member->node))) return;
   if (member != nullptr && evict.early == Symptom::kNoAnswers && checks_.contains(member->node)) {
     const Check& check = checks_.at(member->node);
@@ -57,7 +58,7 @@ bool FollowerCheck::pursue(Check& check) {
   if (!timers_.reached_or_wake(check.next_echo)) return true;
   const Instant now = timers_.now();
   PathTest& test = check.test;
-  own_losses_ |= test.both_lose();
+  if (test.both_lose()) own_losses_until_ = now + timing_.lost_packet_wait;
   const PathTest::Finding finding = test.judge(now);
   if (finding == PathTest::Finding::kWorse && test.drops()) {
     QUORATE_PROBE("follower_loses_echoes");

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <map>
-#include <utility>
 
 #include "cluster/detection/path_test.h"
 #include "cluster/detection/truce.h"
@@ -30,8 +29,8 @@ class FollowerCheck {
   void on(const replication::Evict& evict);  // Passes it on, or not yet.
   void on(const Sender& from, const Echo& answer);
   void turn();
-  // Whether echoes to two followers have been lost since the last call, which points at the primary itself.
-  bool take_own_losses() { return std::exchange(own_losses_, false); }
+  // Echoes to two followers have just been lost, which points at the primary itself.
+  bool has_own_losses() const { return !timers_.reached(own_losses_until_); }
 
  private:
   struct Check {
@@ -54,7 +53,7 @@ class FollowerCheck {
   const Truce& truce_;
   PendingChanges& pending_;
   std::map<NodeId, Check> checks_;
-  bool own_losses_ = false;
+  Instant own_losses_until_{};
   std::uint32_t number_ = 1U << 31;  // Apart from those of the Examiner.
 };
 
