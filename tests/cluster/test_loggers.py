@@ -52,6 +52,9 @@ def test_a_logger_is_shown_as_one_and_stays_while_it_is_needed(make_cluster):
         in cluster.run("status", primary.address, check=False).stdout
     )
     assert not spare.admin("NODE")["ready"]
+    assert any(
+        spot["name"] == primary.rack and spot["shards"] for spot in primary.admin("STATUS")["weak_spots"]
+    )
     assert primary.call("WAIT", 1, 10) == 0
 
     for shard in range(1, 5):  # No shard can then lend a copy.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/state/seating.h"
+#include "cluster/state/tails.h"
 
 namespace quorate::cluster {
 namespace {
@@ -11,10 +12,15 @@ void add_weak_spots(const Map& map, std::string_view kind, Label label, std::vec
   std::map<std::string_view, WeakSpot> with_copies;
   for (const Record& record : map.active_records()) {
     std::map<std::string_view, std::size_t> copies;
-    for (const Member& member : record.in_sync) {
-      if (const NodeEntry* node = map.node(member.node); node && !map.gone(member)) ++copies[node->*label];
+    std::vector<Member> awaited = record.in_sync;
+    if (record.logger) awaited.push_back(*record.logger);
+    std::size_t live = 0;
+    for (const Member& member : awaited) {
+      const NodeEntry* node = map.node(member.node);
+      if (!node || (member == record.logger ? !has_live_logger(map, record) : map.gone(member))) continue;
+      ++copies[node->*label];
+      ++live;
     }
-    const std::size_t live = map.live_copies(record);
     for (const auto& [name, count] : copies)
       with_copies[name].shards += live >= map.min_copies() && live - count < map.min_copies() ? 1 : 0;
   }
