@@ -1,2 +1,2 @@
 quorate_layer(cluster quorate_replication lib::absl
-              ORDER state timing options routing output runtime wire transport gossip detection paxos folder shard healing admin)
+              ORDER state timing options routing output runtime wire transport gossip detection paxos coordination folder shard healing admin)

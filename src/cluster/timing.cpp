@@ -12,7 +12,7 @@ Timing Timing::stretched(unsigned factor) const {
   // An operator is waiting.
   slow.roll_call_lasts = std::max(roll_call_lasts, std::min<Duration>(roll_call_lasts * factor, 8s));
   stretch(&Timing::repeat_first, &Timing::repeat_first_per_seat, &Timing::repeat_longest,
-          &Timing::repeat_longest_per_seat, &Timing::follow_up_after, &Timing::ask_again, &Timing::pull_every,
+          &Timing::repeat_longest_per_seat, &Timing::petition_lasts, &Timing::ask_again, &Timing::pull_every,
           &Timing::urgent_pull_every);
   // A rival needs longer too.
   stretch(&Timing::stand_stagger, &Timing::settle_after, &Timing::favour_for, &Timing::renewal_stagger,

@@ -41,6 +41,7 @@ class Detector {
   void on(const Sender& from, const RackSilent& hint);
   void on(const Sender& from, const Finding& finding);
   void on(const Sender& from, const Unreachable& report);
+  void on(const Sender& from, const Ruling& ruling);
   void on(const replication::Quiet& quiet);
   void heard_from(const NodeId& node) { racks_.heard_from(node); }  // By any message, or on the stream.
   void refused(const Address& address);
@@ -51,6 +52,8 @@ class Detector {
   void ask_voters(const std::optional<Prepare>& prepare);
   // The reports that this voter owes, and that it may combine with a promise.
   std::vector<DueReport> take_due_reports() { return prober_.take_due_reports(); }
+  IndirectProber& prober() { return prober_; }  // For this node's work as a teller.
+  void reported_in_a_round() { reported_at_ = timers_.now(); }
 
   bool misses(const NodeId& shard_peer) const;  // It has been slow to answer, or worse.
   bool lost_with_its_rack(const NodeId& shard_peer) const;
@@ -70,6 +73,7 @@ class Detector {
     Role role = Role::kStranger;
     Instant until;  // When a watch on any but a shard peer ends.
     bool dormant = false;
+    bool summoned = false;  // It is the primary, and another watcher has found its rack silent.
     Instant rack_silent_at = kNever;
     std::optional<Suspicion> suspicion;
 
@@ -85,6 +89,7 @@ class Detector {
   void watch_shard_peers_of(const NodeEntry& failed);
   void alert(const std::string& rack);
   void hint_at(const std::string& rack, Instant found_at);
+  void summon_heirs(const std::string& rack);
   void watch_rack(Watch& watch);
   void tend(Watch& watch);
   Duration spread_delay() const;
@@ -108,7 +113,9 @@ class Detector {
   std::optional<ShardId> watched_home_;
   Instant next_random_ = timers_.now();
   Instant punctual_since_ = timers_.now();
-  Instant hinted_at_{};   // Some node has lately told the others of a silent rack.
+  Instant hinted_at_{};  // Some node has lately told the others of a silent rack.
+  Instant summoned_at_{};
+  Instant reported_at_{};
   Instant wary_until_{};  // Each false alarm moves it on.
 };
 

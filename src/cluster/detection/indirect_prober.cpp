@@ -19,27 +19,45 @@ void IndirectProber::on(const Sender& from, const Check& check) {
     if (entry->run != check.run) outbox_.send(entry->id, timed_probe(map_, timers_.now()));
     return;
   }
-  const Instant now = timers_.now();
-  const Duration window = timing_.probe_window;
-  Inquiry& inquiry = inquiries_[key_of(check.node)];
-  if (inquiry.run != check.run || inquiry.until <= now)
-    inquiry = {.entry = entry, .run = check.run, .since = now, .next_probe = now + window / 2};
-  inquiry.until = now + timing_.inquiry_lasts;
+  Inquiry& inquiry = open(*entry, check.rack);
   std::erase_if(inquiry.askers, [&](const Asker& asker) { return asker.sender.node == from.node; });
   inquiry.askers.push_back({from, check.prepare});
-  if (check.rack) racks_.poll(entry->rack);
-  if (check.rack && !std::exchange(inquiry.rack, true))
-    inquiry.next_probe = std::min<Instant>(inquiry.next_probe, now + timing_.rack_silence / 2);
   if (from.relay && from.relay != map_.id) return;
-
   inquiry.owes_finding |= from.relay.has_value();
-  // A knock holds back the probe, whose refusal Linux would rate-limit anyway.
+  go_first_hand(inquiry, check.refused);
+}
+
+IndirectProber::Inquiry& IndirectProber::open(const NodeEntry& entry, bool rack) {
+  const Instant now = timers_.now();
+  Inquiry& inquiry = inquiries_[key_of(entry.id)];
+  if (inquiry.run != entry.run || inquiry.until <= now)
+    inquiry = {.entry = &entry, .run = entry.run, .since = now, .next_probe = now + timing_.probe_window / 2};
+  inquiry.until = now + timing_.inquiry_lasts;
+  if (rack) racks_.poll(entry.rack);
+  if (rack && !std::exchange(inquiry.rack, true))
+    inquiry.next_probe = std::min<Instant>(inquiry.next_probe, now + timing_.rack_silence / 2);
+  return inquiry;
+}
+
+// A knock holds back the probe, whose refusal Linux would rate-limit anyway.
+void IndirectProber::go_first_hand(Inquiry& inquiry, bool refused) {
+  const Instant now = timers_.now();
   if (!std::exchange(inquiry.first_hand, true))
-    inquiry.next_probe = check.refused ? now + timing_.probe_every : now;
-  if (check.refused && !inquiry.refused && now >= inquiry.next_knock) {
-    outbox_.knock(entry->address);
-    inquiry.next_knock = now + window;
+    inquiry.next_probe = refused ? now + timing_.probe_every : now;
+  if (refused && !inquiry.refused && now >= inquiry.next_knock) {
+    outbox_.knock(inquiry.entry->address);
+    inquiry.next_knock = now + timing_.probe_window;
   }
+}
+
+void IndirectProber::check(const NodeEntry& entry, const Accusation& accusation) {
+  go_first_hand(open(entry, accusation.rack), accusation.refused);
+}
+
+std::optional<bool> IndirectProber::finding(const NodeEntry& entry) const {
+  const auto found = inquiries_.find(key_of(entry.id));
+  if (found == inquiries_.end() || found->second.run != entry.run) return false;
+  return found->second.lost ? std::optional(true) : std::nullopt;
 }
 
 void IndirectProber::share_finding(Inquiry& inquiry, bool refused) {
@@ -102,7 +120,7 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   const Duration window = timing_.probe_window;
   if (inquiry.refused) share_finding(inquiry, true);
   const Duration wait = inquiry.rack && racks_.silent(entry.rack) ? timing_.rack_silence : window;
-  const bool lost =
+  const bool lost = inquiry.lost =
       inquiry.refused || timers_.reached_or_wake(std::max(inquiry.since, punctual_since) + wait + slack());
   if (lost) report(inquiry);
   // Once it has reported, it probes just often enough not to repeat a report that is out of date.
@@ -116,8 +134,8 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
 }
 
 void IndirectProber::turn(Instant punctual_since) {
-  for (auto open = inquiries_.begin(); open != inquiries_.end();)
-    open = tend(open->second, punctual_since) ? std::next(open) : inquiries_.erase(open);
+  for (auto each = inquiries_.begin(); each != inquiries_.end();)
+    each = tend(each->second, punctual_since) ? std::next(each) : inquiries_.erase(each);
 }
 
 }  // namespace quorate::cluster

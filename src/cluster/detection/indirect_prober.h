@@ -31,6 +31,10 @@ class IndirectProber {
       : map_(map), timing_(timing), timers_(timers), outbox_(outbox), racks_(racks) {}
 
   void on(const Sender& from, const Check& check);
+  // For a teller, which checks at first hand, and then asks whether the run is unreachable. Nothing means
+  // that the check goes on.
+  void check(const NodeEntry& entry, const Accusation& accusation);
+  std::optional<bool> finding(const NodeEntry& entry) const;
   // The run has answered. Returns whether someone was waiting for a report on it.
   bool clear(const NodeId& node, RunId run);
   void refused(const NodeId& node, RunId run);
@@ -56,12 +60,15 @@ class IndirectProber {
     Instant next_knock;  // Not before this, and only when asked again.
     bool refused = false;
     bool rack = false;  // The asker found its whole rack silent.
+    bool lost = false;
     bool first_hand = false;
     bool owes_finding = false;
     std::vector<Asker> askers;  // Waiting for the report.
   };
 
   Inquiry* find(const NodeId& node, RunId run);
+  Inquiry& open(const NodeEntry& entry, bool rack);
+  void go_first_hand(Inquiry& inquiry, bool refused);
   Duration slack() const;
   void report(Inquiry& inquiry);
   void share_finding(Inquiry& inquiry, bool refused);

@@ -95,6 +95,11 @@ void RackMonitor::turn() {
   });
 }
 
+Instant RackMonitor::unanswered_since(const std::string& name) const {
+  const auto found = racks_.find(name);
+  return found != racks_.end() && found->second.poll ? found->second.poll->begun : kNever;
+}
+
 bool RackMonitor::silent(const std::string& name) const {
   const auto found = racks_.find(name);
   return found != racks_.end() && found->second.poll && found->second.poll->silent;

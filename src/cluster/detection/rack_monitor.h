@@ -27,6 +27,7 @@ class RackMonitor {
   void turn();
 
   bool silent(const std::string& rack) const;
+  Instant unanswered_since(const std::string& rack) const;  // When its poll began, or never.
 
  private:
   struct Poll {

@@ -27,15 +27,22 @@ const Tally* Suspicion::count(const NodeId& reporter) {
   const auto seat = roll.seat_of(reporter);
   if (!seat || roll_ != roll.number) return nullptr;
   reports_.count(*seat);
-  canvass_.answered(reports_.total());
   if (sampling_ && !needs_sample()) start_asking();
   return reports_.majority() ? &reports_ : nullptr;
 }
 
+const Tally* Suspicion::count(const Sender& from, const Ruling& ruling) {
+  if (!canvass_.on(ruling) || from.roll != roll_ || roll_ != map_.roll().number) return nullptr;
+  reports_.count(ruling.reported);
+  return reports_.majority() ? &reports_ : nullptr;
+}
+
+// A dying process is silent before its port closes, and the voters need not wait out that silence.
 void Suspicion::review(Grounds grounds) {
   const Roll& roll = map_.roll();
-  grounds_ = grounds;
-  if (std::exchange(roll_, roll.number) == roll.number) return;
+  const bool newly_refused = !std::exchange(grounds_, grounds).refused && grounds.refused;
+  if (std::exchange(roll_, roll.number) == roll.number && !newly_refused) return;
+  handed_over_ = false;
   since_ = timers_.now();
   reports_ = Tally(roll);
   start_asking();
@@ -44,7 +51,7 @@ void Suspicion::review(Grounds grounds) {
 void Suspicion::ask(const std::optional<Prepare>& prepare) {
   const Roll& roll = map_.roll();
   if (roll_ != roll.number) return;
-  if (!canvass_.fire()) return canvass_.follow_up();
+  if (!canvass_.fire()) return;
   if (timers_.now() - since_ > timing_.reports_last) {
     QUORATE_PROBE("reports_expired");
     since_ = timers_.now();
@@ -61,8 +68,12 @@ void Suspicion::ask(const std::optional<Prepare>& prepare) {
     for (std::size_t i = 0; i < size; ++i) std::swap(voters[i], voters[i + random_.below(voters.size() - i)]);
     voters.resize(size);
   }
-  canvass_.ask(std::move(voters), Check{suspect_.id, suspect_.run, grounds_.refused, grounds_.rack,
-                                        sampling_ ? std::nullopt : prepare});
+  const Check check{suspect_.id, suspect_.run, grounds_.refused, grounds_.rack,
+                    sampling_ ? std::nullopt : prepare};
+  if (sampling_ || !outbox_.coordinated() || std::exchange(handed_over_, true))
+    return canvass_.ask(voters, check);
+  outbox_.coordinators().keep_away_from(suspect_);
+  canvass_.hand_over(check, grounds_.in_sync);
 }
 
 }  // namespace quorate::cluster

@@ -16,6 +16,7 @@ class Suspicion {
  public:
   struct Grounds {
     bool shard_peer = false;
+    bool in_sync = false;  // It is still in the record, so clients may be waiting.
     bool refused = false;  // Otherwise it is silent.
     bool rack = false;     // So is the rest of its rack.
     bool wary = false;     // Alarms have lately proved false.
@@ -27,8 +28,9 @@ class Suspicion {
 
   void review(Grounds grounds);
   void ask(const std::optional<Prepare>& prepare);  // If that is due.
-  // Returns the reports once they are a majority.
+  // Each returns the reports once they are a majority.
   const Tally* count(const NodeId& reporter);
+  const Tally* count(const Sender& from, const Ruling& ruling);
   bool asks_whole_roll() const { return !sampling_ && !(canvass_.unfired() && needs_sample()); }
 
  private:
@@ -48,6 +50,7 @@ class Suspicion {
   Tally reports_;
   Canvass canvass_{map_, timing_, timers_, outbox_};
   bool sampling_ = false;
+  bool handed_over_ = false;  // To a coordinator, on these grounds and under this roll.
 };
 
 }  // namespace quorate::cluster

@@ -5,7 +5,7 @@
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
 #include "cluster/timing.h"
-#include "cluster/transport/outbox.h"
+#include "cluster/transport/petitioner.h"
 
 namespace quorate::cluster {
 
@@ -17,10 +17,13 @@ class Announcer {
   void failed(const NodeEntry& entry);
   // Of this node's shard. Call it before learning the record, so that a copy that it drops hears too.
   void chosen(const Record& record);
+  void own_entry_changed();  // In a way that is not pressing.
+  void on(const Sender& from, const Ruling& ruling);
   void turn();
 
  private:
-  void announce(Reach reach);
+  void announce(Reach reach, bool urgent);
+  void spread(const News& news, Reach reach, bool urgent);
 
   const LocalMap& map_;
   const Timing& timing_;
@@ -28,6 +31,9 @@ class Announcer {
   Outbox& outbox_;
   News unannounced_;
   Instant announce_at_ = kNever;
+  Petitioner petitioner_{map_, timing_, timers_, outbox_};
+  News handed_over_;  // The coordinator has not yet said that it has these.
+  bool urgent_ = false;
 };
 
 }  // namespace quorate::cluster

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/testing.h"
-#include "cluster/wire/fragments.h"
+#include "cluster/wire/packer.h"
 
 namespace quorate::cluster {
 namespace {
@@ -22,28 +22,6 @@ std::string bucket_sums(const Map& map, std::size_t buckets, unsigned shift) {
   }
   return sums;
 }
-
-// Packs entries and records into News that each fill a datagram, so that a loss costs only that one.
-class NewsPacker {
- public:
-  template <typename Item>
-  void add(std::vector<Item> News::*list, const Item& item) {
-    if (full()) return;
-    const std::size_t size = encoded(item).size();
-    if (packs_.empty() || used_ + size > kMaxBody - 16) {
-      packs_.emplace_back();
-      used_ = 0;
-    }
-    (packs_.back().*list).push_back(item);
-    used_ += size;
-  }
-  bool full() const { return packs_.size() > kMaxPullDatagrams; }
-  std::vector<News>& packs() { return packs_; }
-
- private:
-  std::vector<News> packs_;
-  std::size_t used_ = 0;
-};
 
 }  // namespace
 
@@ -102,8 +80,10 @@ void Gossip::pull(const Sender& from, bool entries) {
 
 void Gossip::on(const Sender& from, const Pull& pull) {
   if (!map_.formed()) return;
-  NewsPacker packer;
+  Packer<News> packer;
+  const auto full = [&] { return packer.packs().size() > kMaxPullDatagrams; };
   for (const Record& record : map_.records()) {
+    if (full()) break;
     const std::size_t shard = record.shard().value;
     if (shard >= pull.ballot_numbers.size() || pull.ballot_numbers[shard] < ballot_number_of(record.epoch))
       packer.add(&News::records, record);
@@ -120,9 +100,11 @@ void Gossip::on(const Sender& from, const Pull& pull) {
         differing.emplace_back((bucket + first) % buckets, &entry);
     }
     std::ranges::stable_sort(differing, {}, [](const auto& pair) { return pair.first; });
-    for (const auto& [place, entry] : differing) packer.add(&News::nodes, *entry);
+    for (const auto& [place, entry] : differing) {
+      if (!full()) packer.add(&News::nodes, *entry);
+    }
   }
-  const bool cut_short = packer.full();
+  const bool cut_short = full();
   for (News& news : packer.packs()) outbox_.reply(from, std::move(news));
   if (pull.goal < map_.goal().version) outbox_.reply(from, map_.goal());
   if (cut_short && from.roll == 0) {

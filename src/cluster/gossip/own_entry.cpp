@@ -130,9 +130,12 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   learner_.publish(entry);
 }
 
-// A returning rack's nodes would all address the whole cluster at once. Those with no seat take turns.
+// With no coordinator, a returning rack's nodes would all address the whole cluster at once. Those with no
+// seat take turns.
 Duration OwnEntry::broadcast_delay() const {
-  if (owed_ == Audience::kEveryoneNow || !outbox_.large_roll() || map_.roll().seat_of(map_.id)) return {};
+  if (owed_ == Audience::kEveryoneNow || !outbox_.large_roll() || outbox_.coordinated() ||
+      map_.roll().seat_of(map_.id))
+    return {};
   return Duration(map_.run.value % (timing_.own_news_spread_per_node * map_.nodes().size()).count());
 }
 
@@ -141,9 +144,11 @@ void OwnEntry::turn() {
   if (map_.self().from_create) owed_ = Audience::kNone;  // It came with the cluster's first map.
   if (owed_ >= Audience::kEveryone)
     broadcast_at_ = std::min(broadcast_at_, std::max(next_broadcast_, timers_.now() + broadcast_delay()));
+  pressing_ |= owed_ == Audience::kEveryoneNow;
   const bool changed = std::exchange(owed_, Audience::kNone) != Audience::kNone;
   if (timers_.reached_or_wake(broadcast_at_)) {
-    outbox_.broadcast(News{.nodes = {map_.self()}});
+    std::exchange(pressing_, false) ? outbox_.broadcast(News{.nodes = {map_.self()}})
+                                    : announcer_.own_entry_changed();
     broadcast_at_ = kNever;
     next_broadcast_ = timers_.now() + timing_.own_news_gap_per_node * map_.nodes().size();
   } else if (changed) {

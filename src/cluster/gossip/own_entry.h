@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "cluster/gossip/announcer.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
@@ -32,8 +33,14 @@ struct OwnFacts {
 class OwnEntry {
  public:
   OwnEntry(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, Learner& learner,
-           EventLog& log)
-      : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), log_(log) {}
+           EventLog& log, Announcer& announcer)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        announcer_(announcer) {}
 
   // Starts above every version that the folder's earlier runs are likely to have used.
   void born_here() { published_.first_run = true; }
@@ -60,6 +67,8 @@ class OwnEntry {
   Outbox& outbox_;
   Learner& learner_;
   EventLog& log_;
+  Announcer& announcer_;
+  bool pressing_ = false;  // The broadcast that is due cannot wait for a bulletin.
   NodeEntry published_ = map_.self();
   const std::string zone_ = published_.zone;
   Audience owed_ = Audience::kEveryone;

@@ -35,6 +35,11 @@ void Proposer::open(Epoch epoch, Step step) {
   step_ = step;
 }
 
+void Proposer::canvass(Petition::Request request) {
+  canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
+  if (outbox_.coordinated()) canvass_.hand_over(std::move(request), true);
+}
+
 void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {
   begin_quietly(shard);
   ask_now(std::move(evidence));
@@ -50,7 +55,7 @@ void Proposer::ask_now(std::optional<Evidence> evidence) {
   if (step_ != Step::kVoting) return;
   evidence_ = std::move(evidence);
   asked_at_ = std::min(asked_at_, timers_.now());
-  canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
+  canvass(request());
 }
 
 // No epoch lies between the chosen record, or the start of the roll, and this one. So a first phase could
@@ -81,9 +86,13 @@ void Proposer::claim(Record record) {
   claimed_ = std::move(record);
   claimed_.epoch = epoch_;
   log_.claimed({claimed_, base() ? base()->epoch : Epoch()});
+  for (const Member& member : base() ? std::span(base()->in_sync) : std::span<const Member>()) {
+    const NodeEntry* dropped = claimed_.find(member.node) ? nullptr : map_.node(member.node);
+    if (dropped) outbox_.coordinators().keep_away_from(*dropped);
+  }
   tally_ = Tally(map_.roll());
   step_ = Step::kClaiming;
-  canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
+  canvass(Accept{claimed_});
 }
 
 void Proposer::publish(std::vector<Event> events) {
@@ -106,6 +115,22 @@ std::optional<std::size_t> Proposer::seat_of(const Sender& from, Epoch epoch) co
                                                                               : std::nullopt;
 }
 
+void Proposer::count(const auto& seats) {
+  answers_ -= tally_.total();
+  tally_.count(seats);
+  answers_ += tally_.total();
+  if (!tally_.majority()) return;
+  if (step_ == Step::kVoting) {
+    step_ = Step::kDeciding;
+    if (asked_at_ != kNever) vote_time_ = std::max(timers_.now() - asked_at_, vote_time_ * 3 / 4);
+    return;
+  }
+  step_ = Step::kChosen;
+  voters_ = tally_.voters(map_.roll());
+  seats_ = map_.seats();
+  refusals_ = 0;
+}
+
 void Proposer::on(const Sender& from, const Promise& vote) {
   const auto seat = seat_of(from, vote.epoch);
   if (!seat || step_ != Step::kVoting) return;
@@ -114,12 +139,7 @@ void Proposer::on(const Sender& from, const Promise& vote) {
       (!returned_ || vote.accepted->epoch > returned_->epoch)) {
     returned_ = vote.accepted;
   }
-  answers_ += !tally_.has(*seat);
-  tally_.count(*seat);
-  canvass_.answered(tally_.total());
-  if (!tally_.majority()) return;
-  step_ = Step::kDeciding;
-  if (asked_at_ != kNever) vote_time_ = std::max(timers_.now() - asked_at_, vote_time_ * 3 / 4);
+  count(*seat);
 }
 
 void Proposer::on(const Sender& from, const Unreachable& report) {
@@ -129,15 +149,17 @@ void Proposer::on(const Sender& from, const Unreachable& report) {
 
 void Proposer::on(const Sender& from, const Accepted& accepted) {
   const auto seat = seat_of(from, accepted.epoch);
-  if (!seat || step_ != Step::kClaiming) return;
-  answers_ += !tally_.has(*seat);
-  tally_.count(*seat);
-  canvass_.answered(tally_.total());
-  if (!tally_.majority()) return;
-  step_ = Step::kChosen;
-  voters_ = tally_.voters(map_.roll());
-  seats_ = map_.seats();
-  refusals_ = 0;
+  if (seat && step_ == Step::kClaiming) count(*seat);
+}
+
+// It may be on this ballot's own petition, or on a check that carried its Prepare.
+void Proposer::on(const Sender& from, const Ruling& ruling) {
+  canvass_.on(ruling);
+  if (ruling.epoch != epoch_ || ruling.proposer != map_.run || from.roll != roll_ ||
+      map_.roll().number != roll_)
+    return;
+  if (step_ == Step::kVoting) return count(ruling.promised);
+  if (step_ == Step::kClaiming) count(ruling.accepted);
 }
 
 void Proposer::on(const Sender& from, const Reject& refusal) {
@@ -172,7 +194,6 @@ void Proposer::repeat() {
     canvass_.ask(silent_seats(map_, tally_, canvass_.repeated()),
                  step_ == Step::kVoting ? Message(request()) : Accept{claimed_});
   }
-  canvass_.follow_up();
 }
 
 }  // namespace quorate::cluster

@@ -75,6 +75,7 @@ class Proposer {
   void on(const Sender& from, const Unreachable& report);
   void on(const Sender& from, const Accepted& accepted);
   void on(const Sender& from, const Reject& refusal);
+  void on(const Sender& from, const Ruling& ruling);
   void end_if_overtaken();  // By the map. Call it before looking at step().
   void repeat();            // Sends what is due.
 
@@ -91,6 +92,8 @@ class Proposer {
 
  private:
   void open(Epoch epoch, Step step);
+  void canvass(Petition::Request request);
+  void count(const auto& seats);
   std::optional<std::size_t> seat_of(const Sender& from, Epoch epoch) const;
 
   const LocalMap& map_;

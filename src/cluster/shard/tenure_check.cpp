@@ -17,7 +17,6 @@ void TenureCheck::on(const Sender& from, const TenureAnswer& answer) {
     return;
   }
   tally_.count(*roll.seat_of(from.node));
-  canvass_.answered(tally_.total());
   if (!tally_.majority()) return;
   QUORATE_PROBE("confirmed_by_voters");
   orders_.add(replication::Confirmed{asked_->tenure, asked_->round});
@@ -69,7 +68,6 @@ void TenureCheck::turn() {
     canvass_.ask(silent_seats(map_, tally_, canvass_.repeated()), TenureQuestion{asked_->tenure, nonce_});
     if (canvass_.repeated()) probe_one_of(silent_seats(map_, tally_, false));
   }
-  canvass_.follow_up();
 }
 
 }  // namespace quorate::cluster

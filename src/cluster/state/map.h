@@ -67,6 +67,7 @@ class Map {
   auto tombstones() const { return Entries(std::span(listed_).subspan(population_), Lookup{&store_}); }
   auto entries() const { return Entries(listed_, Lookup{&store_}); }  // Both.
   const NodeEntry* node(const NodeId& id) const;
+  const NodeEntry* node_of(RunId run) const;  // If that is its latest run.
   std::string name(const NodeId& id) const;
   // The entries spell each label in one way, which another map may not. So pass any other label through
   // these.
@@ -135,9 +136,10 @@ class Map {
   void purge_tombstones();
 
   std::deque<NodeEntry> store_;
-  std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next two.
+  std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next three.
   std::vector<std::uint32_t> vacant_;
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> by_run_;
   Spellings zones_;
   Spellings racks_;
   Spellings hosts_;

@@ -16,6 +16,12 @@ void Tally::count(std::size_t seat, Voice voice, bool receipt, Standing standing
   if (voice >= Voice::kRestarted) standings_[seat] = std::max(standings_[seat], standing);
 }
 
+void Tally::count(const SeatSet& seats) {
+  for (std::size_t seat = 0; seat < voices_.size(); ++seat) {
+    if (seats.contains(seat)) count(seat);
+  }
+}
+
 std::size_t Tally::at_least(Voice voice) const {
   return std::ranges::count_if(voices_, [voice](Voice given) { return given >= voice; });
 }

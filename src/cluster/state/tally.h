@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/state/roll.h"
+#include "cluster/state/seat_set.h"
 #include "cluster/state/standing.h"
 
 namespace quorate::cluster {
@@ -34,6 +35,7 @@ class Tally {
 
   void count(std::size_t seat, Voice voice = Voice::kSeated, bool receipt = false,
              Standing standing = Standing::kUnsealed);
+  void count(const SeatSet& seats);  // As seated runs.
   bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
   std::size_t total() const { return at_least(Voice::kDoubtful); }
   std::size_t seated() const { return at_least(Voice::kSeated); }

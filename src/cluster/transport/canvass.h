@@ -1,40 +1,38 @@
-// One request to the voters, repeated until its owner has the answers that it needs.
+// One request to the voters, repeated until its owner has the answers that it needs. The first try may be
+// handed to a coordinator. If that comes to nothing, the owner asks each voter itself.
 #pragma once
 
 #include <vector>
 
-#include "cluster/runtime/timers.h"
-#include "cluster/timing.h"
-#include "cluster/transport/outbox.h"
+#include "cluster/transport/petitioner.h"
 
 namespace quorate::cluster {
 
 class Canvass {
  public:
   Canvass(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox)
-      : map_(map), timing_(timing), timers_(timers), outbox_(outbox) {}
+      : timers_(timers), outbox_(outbox), petitioner_(map, timing, timers, outbox) {}
 
   void start(Duration first_repeat, Duration longest_repeat);
   void stop();
-  void answered(std::size_t so_far);
+  // No try falls due while the coordinator is at work.
+  void hand_over(Petition::Request request, bool urgent) { petitioner_.open(std::move(request), urgent); }
+  bool on(const Ruling& ruling) { return petitioner_.on(ruling); }  // Returns whether it is on this request.
 
-  // In each turn: if fire(), then ask() those who have yet to answer; and in any case follow_up().
-  bool fire() { return timer_.fire(timers_); }
-  void ask(std::vector<NodeId> voters, Message request);
-  void follow_up();
+  // In each turn: if fire(), then ask() those who have yet to answer.
+  bool fire();
+  void ask(const std::vector<NodeId>& voters, const Message& request) {
+    outbox_.ask(voters, request, timer_);
+  }
 
   bool unfired() const { return timer_.unfired(); }
   bool repeated() const { return timer_.repeated(); }
 
  private:
-  const LocalMap& map_;
-  const Timing& timing_;
   Timers& timers_;
   Outbox& outbox_;
+  Petitioner petitioner_;
   Backoff timer_;
-  Message request_;
-  std::vector<NodeId> spared_;  // Left out of the first try.
-  Instant follow_up_at_ = kNever;
 };
 
 }  // namespace quorate::cluster

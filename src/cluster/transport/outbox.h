@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/runtime/timers.h"
+#include "cluster/transport/coordinator_choice.h"
 #include "cluster/transport/direct_sender.h"
 #include "cluster/transport/relay.h"
 
@@ -17,20 +18,22 @@ enum class Reach {
 
 class Outbox {
  public:
-  Outbox(const LocalMap& map, const Timers& timers, DirectSender& direct, Relay& relay)
-      : map_(map), timers_(timers), direct_(direct), relay_(relay) {}
+  Outbox(const LocalMap& map, const Timing& timing, const Timers& timers, DirectSender& direct, Relay& relay)
+      : map_(map), direct_(direct), relay_(relay), coordinators_(map, timing, timers) {}
 
   Header header() const { return direct_.header(); }
   bool large_roll() const { return relay_.in_use(); }
+  // Whether requests to the roll, and news, go by way of a coordinator. A small roll is quicker to ask
+  // directly.
+  bool coordinated() const { return large_roll() && map_.level() >= kThirdProtocolLevel; }
+  std::uint64_t next_nonce() { return map_.run.value + ++nonces_; }
+  CoordinatorChoice& coordinators() { return coordinators_; }
 
   // Each skips nodes that the map lacks.
   void send(const NodeId& to, const Message& message) { direct_.send(to, message); }
   void send(std::span<const NodeId> to, const Message& message) { direct_.send(to, message); }
   // Sends a request that `timer` repeats: by relays at first, and then directly.
   void ask(std::span<const NodeId> to, const Message& message, const Backoff& timer);
-  // A node in that rack is lost. Until then, a first request goes only to some of the voters, in other racks.
-  void be_thrifty(const std::string& rack, Instant until) { thrift_ = {rack, until}; }
-  std::vector<NodeId> spare_some(std::vector<NodeId>& voters) const;  // Takes them out, and returns them.
   // To every other live node, this one's shard peers first.
   void broadcast(const Message& message, Reach reach = Reach::kEveryone);
   void send_by_way_of(const NodeId& via, const NodeId& to, const Message& message) {
@@ -46,17 +49,12 @@ class Outbox {
   std::vector<Address> take_knocks() { return std::exchange(knocks_, {}); }
 
  private:
-  struct Thrift {
-    std::string rack;
-    Instant until{};
-  };
-
   const LocalMap& map_;
-  const Timers& timers_;
   DirectSender& direct_;
   Relay& relay_;
   std::vector<Address> knocks_;
-  Thrift thrift_;
+  CoordinatorChoice coordinators_;
+  std::uint64_t nonces_ = 0;
 };
 
 }  // namespace quorate::cluster

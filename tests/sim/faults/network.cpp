@@ -71,6 +71,13 @@ void Faults::censor(const Nodes& victims, Duration lasting) {
     harm.packets |= 1ULL << step.index();
     what += " " + words(step);
   } while (stage_.random.chance(0.6));
+  static const std::vector<std::pair<Message, Message>> kInARound{{Prepare{}, Petition{}},
+                                                                  {Promise{}, Ruling{}},
+                                                                  {Accept{}, Agenda{}},
+                                                                  {Accepted{}, Count{}},
+                                                                  {News{}, Bulletin{}}};
+  for (const auto& [plain, counterpart] : kInARound)
+    harm.packets |= (harm.packets >> plain.index() & 1) << counterpart.index();
   const Nodes affected = stage_.random.chance(0.4) ? victims : world_.all();
   note((what + " for").c_str(), affected, 3 * lasting);
   const auto id = world_.network.impair(affected, world_.all(), harm);

@@ -121,6 +121,30 @@ STORY(SilentRack, IsFailedOverBeforeARenewalThatWasAboutToBegin) {
   EXPECT_EQ(story.events("renewal"), renewals + 1);
 }
 
+// The rack goes at each step of a renewal, with its driver or without.
+STORY(SilentRack, IsNotHeldUpByARenewalThatItOverlaps) {
+  for (const std::size_t step : {Message(PreVote{}).index(), Message(RenewalAccept{}).index()}) {
+    for (const unsigned racks_away : {0, 1}) {
+      Plan plan = seven_racks();
+      plan.shards = 28;
+      Story story(plan);
+      story.run_for(2s);
+      NodeNumber driver = kNobody;
+      story.filter = [&](NodeNumber from, NodeNumber, std::string_view bytes) {
+        if (driver == kNobody && kind_of(bytes) == step) {
+          driver = from;
+          const Nodes rack = story.rack((story.machine(driver).rack + racks_away) % 7);
+          story.stage.after(0us, [&story, rack] { story.lose(rack, Loss::kPause); });
+        }
+        return true;
+      };
+      story.process(story.candidate(0))->request("FAILOVER", "", nullptr);
+      ASSERT_TRUE(story.run_until([&] { return driver != kNobody; }, 5s, 1ms));
+      EXPECT_LT(story.outage(), 0.25) << step << ", " << racks_away;
+    }
+  }
+}
+
 // It hears of its FAIL through the host that is cut last, and could refute it for as long as that takes.
 STORY(SilentRack, IsFailedOverThoughItsPrimaryStillReachesItsSuccessor) {
   Story story(seven_racks());

@@ -9,6 +9,7 @@
 #include "sim/stories/older_folders.h"
 #include "sim/stories/repairs.h"
 #include "sim/stories/rolling.h"
+#include "sim/stories/rounds.h"
 #include "sim/stories/sealed_folders.h"
 #include "sim/stories/two_sides.h"
 #include "sim/trial.h"
@@ -144,8 +145,10 @@ void a_deposed_primary_gets_a_roll_that_began_in_doubt() {
   story.await("take-over", copies[1]);
   story.network.impair(story.all(), story.all(), {Story::kinds<Prepare>()});
   story.network.impair({copies[1]}, story.all(), {});
+  const auto no_refutation = story.network.impair({copies[0]}, {copies[2]}, {Story::kinds<News, Who>()});
   story.await("renewal");
 
+  story.network.mend(no_refutation);
   story.network.mend(away);
   story.run_for(5s);
   story.heal();
@@ -592,6 +595,9 @@ const std::map<std::string, Telling> kStories{
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
     {"N3_promise", {an_evicted_replica_is_the_first_to_miss_its_primary, kLostWrite}},
+    {"S20_base", {only_the_coordinator_knows_the_base_of_an_eviction, kLostWrite}},
+    {"S21_clean", {an_evicted_replica_stands_by_way_of_a_coordinator, kLostWrite}},
+    {"S22_serial", {the_answers_to_an_earlier_round_come_late, kLostWrite}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S8_refuse", {a_primary_claims_after_its_heir_has_won, "an older epoch was not refused"}},

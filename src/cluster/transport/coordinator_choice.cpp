@@ -1,0 +1,34 @@
+#include "cluster/transport/coordinator_choice.h"
+
+#include <ranges>
+
+namespace quorate::cluster {
+
+bool CoordinatorChoice::usable(const NodeEntry& entry) const {
+  return entry.alive() && !entry.leaving && !holds(silent_, entry.id);
+}
+
+const NodeEntry* CoordinatorChoice::choose() const {
+  const NodeEntry* best = nullptr;
+  for (const Seat& seat : map_.roll().seats | std::views::reverse) {
+    const NodeEntry* entry = map_.node(seat.node);
+    if (!entry || !usable(*entry)) continue;
+    if (is_sound(*entry)) return entry;
+    if (!best || (holds(hosts_, best->host) && !holds(hosts_, entry->host))) best = entry;
+  }
+  return best;
+}
+
+void CoordinatorChoice::keep_away_from(const NodeEntry& lost) {
+  const auto over = [this](const auto& shunned) { return timers_.reached(shunned.second); };
+  std::erase_if(racks_, over);
+  std::erase_if(hosts_, over);
+  std::erase_if(silent_, over);
+  racks_[lost.rack] = hosts_[lost.host] = silent_[lost.id] = timers_.now() + timing_.watch_lasts;
+}
+
+void CoordinatorChoice::refused(const Address& address) {
+  if (const NodeEntry* chosen = choose(); chosen && chosen->address == address) pass_over(chosen->id);
+}
+
+}  // namespace quorate::cluster
