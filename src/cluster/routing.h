@@ -87,12 +87,16 @@ struct Routing : RoutingHead {
   std::vector<Node> nodes;
   std::vector<Shard> shards;
   std::vector<std::uint16_t> owners = std::vector(kSlotCount, kNoShard);  // Into `shards`.
+  // The shards that the last update described, unless it described all. None has gone, and all the others
+  // serve.
+  std::optional<std::vector<std::uint16_t>> updated;
 
   const Shard* owner(Slot slot) const { return owners[slot] == kNoShard ? nullptr : &shards[owners[slot]]; }
   const Shard* shard(ShardId id) const {
     const auto found = std::ranges::find(shards, id, &Shard::id);
     return found == shards.end() ? nullptr : &*found;
   }
+  std::vector<const Shard*> updated_shards() const;
   void apply(RoutingUpdate update);
   friend bool operator==(const Routing&, const Routing&) = default;
 };

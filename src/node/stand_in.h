@@ -16,10 +16,10 @@ class StandIn {
  public:
   void update(const cluster::Routing& routing) {
     listed_ = false;
-    for (const cluster::Routing::Shard& shard : routing.shards) {
-      if (!shard.has_stand_in()) continue;
+    for (const cluster::Routing::Shard* shard : routing.updated_shards()) {
+      if (!shard->has_stand_in()) continue;
       listed_ = true;
-      slots_ = slots_ | shard.slots;
+      slots_ = slots_ | shard->slots;
     }
   }
   // Whether some client's map may list this port for the slot. If this run knows of none, any may be.

@@ -7,7 +7,10 @@
 
 #include <array>
 #include <atomic>
+#include <climits>
 #include <future>
+#include <utility>
+#include <vector>
 
 #include "os/worker.h"
 
@@ -23,9 +26,21 @@ class StandardError final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    [[maybe_unused]] const auto written = ::write(STDERR_FILENO, line.data(), line.size());
+    if (unwritten_.size() + line.size() > PIPE_BUF) flush_();  // Longer writes to a shared pipe may mingle.
+    unwritten_.append(line.data(), line.size());
   }
-  void flush_() override {}
+  void flush_() override {
+    [[maybe_unused]] const auto written = ::write(STDERR_FILENO, unwritten_.data(), unwritten_.size());
+    unwritten_.clear();
+  }
+
+  std::string unwritten_;
+};
+
+struct LogLine {
+  spdlog::log_clock::time_point time;
+  LogLevel level;
+  std::string text;
 };
 
 // It is never destroyed, since its thread may be stuck in a write when the process ends.
@@ -36,6 +51,8 @@ struct Log {
   std::atomic<TaskQueue*> writer = nullptr;
   std::atomic<std::size_t> backlog_bytes = 0;
   std::atomic<std::size_t> dropped = 0;
+  std::mutex mutex;
+  std::vector<LogLine> held;
 };
 
 Log& the_log() {
@@ -56,6 +73,7 @@ void start_log_thread() { the_log().writer = new TaskQueue("log"); }
 void flush_log() {
   TaskQueue* const writer = the_log().writer;
   if (writer == nullptr) return;
+  release_log();
   const auto reached = std::make_shared<std::promise<void>>();
   writer->post([reached] { reached->set_value(); });
   reached->get_future().wait_for(kLongestFlush);
@@ -64,6 +82,11 @@ void flush_log() {
 void set_log_level(LogLevel level) { the_log().lines.set_level(translate(level)); }
 
 void log_line(LogLevel level, std::string_view message) {
+  hold_log_line(level, message);
+  release_log();
+}
+
+void hold_log_line(LogLevel level, std::string_view message) {
   Log& log = the_log();
   if (!log.lines.should_log(translate(level))) return;
   std::string line;
@@ -74,15 +97,27 @@ void log_line(LogLevel level, std::string_view message) {
       line += byte;
     }
   }
-  TaskQueue* const writer = log.writer;
-  if (writer == nullptr) return log.lines.log(translate(level), "{}", line);
   if (log.backlog_bytes > kMaxBacklogBytes) return void(++log.dropped);
   log.backlog_bytes += kBytesBesideALine + line.size();
-  writer->post([&log, level, time = spdlog::log_clock::now(), line = std::move(line)] {
-    log.lines.log(time, {}, translate(level), line);
-    if ((log.backlog_bytes -= kBytesBesideALine + line.size()) == 0 && log.dropped > 0)
-      log.lines.warn("Dropped {} lines, since the log was not being read", log.dropped.exchange(0));
-  });
+  const std::lock_guard lock(log.mutex);
+  log.held.push_back({spdlog::log_clock::now(), level, std::move(line)});
+}
+
+void release_log() {
+  Log& log = the_log();
+  const std::lock_guard lock(log.mutex);
+  if (log.held.empty()) return;
+  auto write = [&log, lines = std::exchange(log.held, {})] {
+    for (const auto& [time, level, text] : lines) {
+      log.lines.log(time, {}, translate(level), text);
+      if ((log.backlog_bytes -= kBytesBesideALine + text.size()) == 0 && log.dropped > 0)
+        log.lines.warn("Dropped {} lines, since the log was not being read", log.dropped.exchange(0));
+    }
+    log.lines.flush();
+  };
+  TaskQueue* const writer = log.writer;
+  if (writer == nullptr) return write();
+  writer->post(std::move(write));
 }
 
 }  // namespace quorate::os

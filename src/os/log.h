@@ -18,6 +18,9 @@ void flush_log();
 void set_log_level(LogLevel level);
 // Control characters in `message` are escaped, so that a client's text cannot forge a line.
 void log_line(LogLevel level, std::string_view message);
+// The same, but the line is written only with the next of those, or at release_log(). It keeps its own time.
+void hold_log_line(LogLevel level, std::string_view message);
+void release_log();
 
 template <typename... Args>
 void log_info(fmt::format_string<Args...> format, Args&&... args) {

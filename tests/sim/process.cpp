@@ -233,6 +233,7 @@ void Process::check_routing(const cluster::RoutingUpdate& update) {
   if (number() >= 64 && number() % 64 != 0) return;
   if (!routing_) routing_ = std::make_unique<cluster::Routing>();
   routing_->apply(update);
+  routing_->updated.reset();
   if (*routing_ != cluster::plain_routing(agent_->map(), update.head))
     world_.stage.violate("updates of the routing miss a change", fmt::format("at n{}", number()));
 }

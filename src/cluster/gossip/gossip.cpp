@@ -12,14 +12,14 @@ constexpr std::size_t kMaxPullDatagrams = 48;  // Fits a socket's default buffer
 constexpr std::size_t kMaxBuckets = 384;
 constexpr unsigned kIntroductions = 6;
 
-std::size_t bucket_of(const NodeId& id, std::size_t buckets) { return (key_of(id) >> 1) % buckets; }
+std::size_t bucket_of(std::uint64_t key, std::size_t buckets) { return (key >> 1) % buckets; }
 
 std::string bucket_sums(const Map& map, std::size_t buckets, unsigned shift) {
   std::string sums(2 * buckets, '\0');
-  for (const NodeEntry& entry : map.entries()) {
-    char* sum = &sums[2 * bucket_of(entry.id, buckets)];
-    store(sum, static_cast<std::uint16_t>(load<std::uint16_t>(sum) + (fingerprint(entry) >> shift)));
-  }
+  map.visit_fingerprints([&](const NodeEntry&, std::uint64_t key, std::uint64_t print) {
+    char* sum = &sums[2 * bucket_of(key, buckets)];
+    store(sum, static_cast<std::uint16_t>(load<std::uint16_t>(sum) + (print >> shift)));
+  });
   return sums;
 }
 
@@ -94,11 +94,11 @@ void Gossip::on(const Sender& from, const Pull& pull) {
     const std::string sums = bucket_sums(map_, buckets, pull.shift);
     const std::size_t first = random_.below(buckets);
     std::vector<std::pair<std::size_t, const NodeEntry*>> differing;
-    for (const NodeEntry& entry : map_.entries()) {
-      const std::size_t bucket = bucket_of(entry.id, buckets);
+    map_.visit_fingerprints([&](const NodeEntry& entry, std::uint64_t key, std::uint64_t) {
+      const std::size_t bucket = bucket_of(key, buckets);
       if (sums.compare(2 * bucket, 2, pull.buckets, 2 * bucket, 2) != 0)
         differing.emplace_back((bucket + first) % buckets, &entry);
-    }
+    });
     std::ranges::stable_sort(differing, {}, [](const auto& pair) { return pair.first; });
     for (const auto& [place, entry] : differing) {
       if (!full()) packer.add(&News::nodes, *entry);

@@ -14,13 +14,19 @@ void Forgetter::forget(const NodeEntry& node, std::string_view why) {
 }
 
 void AddressReclaimer::turn() {
-  if (!revision_.advance(map_, timers_, timing_.survey_pace(map_.nodes().size())) &&
-      !timers_.reached_or_wake(look_at_))
-    return;
+  const Address& own = map_.self().address;
+  const auto had_address = [&](const NodeEntry* entry) {
+    return entry && !entry->alive() && entry->address.port == own.port && entry->address.host == own.host &&
+           entry->id != map_.id;
+  };
+  const auto steps = map_.steps_since(std::exchange(revision_, map_.revision()));
+  const bool waiting = look_at_ != kNever;
+  if (!steps || (waiting && !steps->empty()) || std::ranges::any_of(*steps, had_address, &Map::Step::entry))
+    look_at_ = std::min(look_at_, timers_.now() + (waiting ? timing_.survey_pace(map_.nodes().size()) : 0us));
+  if (!timers_.reached_or_wake(look_at_)) return;
   look_at_ = kNever;
   for (const NodeEntry& former : map_.entries()) {
-    if (former.alive() || former.address.text() != map_.self().address.text() || former.id == map_.id)
-      continue;
+    if (!had_address(&former)) continue;
     if (const Record* record = map_.recorded(former.id)) {
       for (const Member& member : record->in_sync) {
         if (member.node != former.id) outbox_.send(member.node, make_probe(map_, true, false));

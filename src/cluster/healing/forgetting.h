@@ -44,7 +44,7 @@ class AddressReclaimer {
   Timers& timers_;
   Outbox& outbox_;
   Forgetter& forgetter_;
-  PacedRevision revision_;
+  std::uint64_t revision_ = 0;
   Instant look_at_ = kNever;
 };
 

@@ -124,12 +124,12 @@ void Rebalancer::plan() {
 }
 
 void Rebalancer::turn() {
-  if (!revision_.advance(map_, timers_, timing_.survey_pace(map_.nodes().size())) &&
+  const bool acting = map_.rebalancer() == &map_.self();
+  if (!revision_.advance(map_, timers_, acting ? timing_.survey_pace(map_.nodes().size()) : 0us) &&
       !timers_.reached_or_wake(plan_at_))
     return;
   plan_at_ = kNever;
-  if (map_.rebalancer() != &map_.self() || map_.cluster_stopping() || !knows_every_copy(map_))
-    return short_since_.clear();
+  if (!acting || map_.cluster_stopping() || !knows_every_copy(map_)) return short_since_.clear();
   plan();
   timers_.wake_by(plan_at_);
 }

@@ -123,7 +123,9 @@ std::string AcceptorStore::encode_map() {
 void AcceptorStore::begin_save() {
   Files files;
   if (map_owed_) files.map = encode_map();
-  files.table = stored(TableFile{.generation = generation_, .table = table_, .previous = receipt_.table});
+  TableFile file{.generation = generation_, .table = std::move(table_), .previous = receipt_.table};
+  files.table = stored(file);
+  table_ = std::move(file.table);
   files.receipt = {hash_of_table(*files.table), receipt_.since};
   flight_ = Flight{timers_.now(), std::exchange(waiting_, {}), *files.receipt};
   save_ = std::move(files);

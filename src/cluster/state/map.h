@@ -105,6 +105,12 @@ class Map {
   std::uint64_t digest() const { return digest_; }      // Of all but the roll.
   std::uint64_t revision() const { return revision_; }  // Rises with every change.
 
+  // Calls `visit(entry, key_of(entry.id), fingerprint(entry))` for each of entries(), and reads none of them.
+  void visit_fingerprints(const auto& visit) const {
+    for (const std::uint32_t place : listed_)
+      visit(store_[place], prints_[place].first, prints_[place].second);
+  }
+
   // One step of the revision. A change of the roll or the goal names neither an entry nor a record.
   struct Step {
     const NodeEntry* entry = nullptr;
@@ -144,8 +150,9 @@ class Map {
   Spellings racks_;
   Spellings hosts_;
   std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold floor at that time.
-  std::size_t population_ = 0;                          // The rest of `listed_` are tombstones.
-  std::deque<Record> records_;                          // By shard. A zero epoch marks a gap.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> prints_;  // By place.
+  std::size_t population_ = 0;                                   // The rest of `listed_` are tombstones.
+  std::deque<Record> records_;                                   // By shard. A zero epoch marks a gap.
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
   Roll roll_;

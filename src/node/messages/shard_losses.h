@@ -14,7 +14,8 @@ namespace quorate::node {
 class ShardLosses {
  public:
   void update(const cluster::Routing& routing, Instant now) {
-    for (const cluster::Routing::Shard& shard : routing.shards) {
+    for (const cluster::Routing::Shard* updated : routing.updated_shards()) {
+      const cluster::Routing::Shard& shard = *updated;
       Tenure& known = recoveries_.try_emplace(shard.id, shard.recovery).first->second;
       recovered_ |= std::exchange(known, shard.recovery) < shard.recovery;
       if (shard.state != cluster::Routing::Shard::State::kDown || routing.level < kThirdProtocolLevel) {

@@ -14,7 +14,8 @@ class SlotHistory {
   void update(const cluster::Routing& routing) {
     if (std::exchange(cluster_, routing.cluster) != routing.cluster) changes_.clear();
     std::map<ShardId, Holding> latest;
-    for (const cluster::Routing::Shard& shard : routing.shards) {
+    for (const cluster::Routing::Shard* updated : routing.updated_shards()) {
+      const cluster::Routing::Shard& shard = *updated;
       Holding& now =
           latest[shard.id] = {routing.nodes[shard.primary].id, shard.tenure, shard.epoch, shard.slots,
                               shard.state == cluster::Routing::Shard::State::kServing};
@@ -26,8 +27,11 @@ class SlotHistory {
       note({was.slots - kept, was.tenure, was.epoch, orderly ? Change::kHandedOver : Change::kTaken});
       if (shard.primary == routing.self) note({now.slots - kept, now.tenure, now.epoch, Change::kGained});
     }
-    for (const auto& [id, gone] : holdings_) note({gone.slots, gone.tenure, gone.epoch, Change::kHandedOver});
-    holdings_ = std::move(latest);
+    if (!routing.updated) {
+      for (const auto& [id, gone] : std::exchange(holdings_, {}))
+        note({gone.slots, gone.tenure, gone.epoch, Change::kHandedOver});
+    }
+    for (auto& [id, holding] : latest) holdings_[id] = std::move(holding);
     self_ = routing.nodes[routing.self].id;
   }
 
