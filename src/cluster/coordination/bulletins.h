@@ -2,6 +2,8 @@
 // others.
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/coordination/precincts.h"
 #include "cluster/gossip/gossip.h"
 
@@ -14,7 +16,10 @@ class Bulletins {
       : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), gossip_(gossip) {}
 
   void add(const News& news, bool urgent);  // It is learned too.
-  Instant due() const { return due_; }
+  // A slow network gets fewer and larger bulletins, as it does rounds.
+  Instant due(Duration round_trip) const {
+    return std::max<Instant>(due_, sent_at_ + std::min(round_trip, timing_.round_gap_longest));
+  }
   void send(const Suspects& suspects);
 
   void on(const Sender& from, const Bulletin& bulletin);

@@ -182,7 +182,7 @@ void Coordinator::put(const std::vector<Case*>& cases) {
     if (open->tries++ == 0) open->gained_at = timers_.now() + time_to_check(open->question);
     if (!open->urgent) lazy_round_at_ = timers_.now();
   }
-  pacer_.sent(addressees, timers_.now());
+  pacer_.sent(addressees, 2 * outbox_.round_trip(), timers_.now());
 }
 
 void Coordinator::turn() {
@@ -205,7 +205,7 @@ void Coordinator::turn() {
     if (!cases.empty()) put(cases);
   }
   for (const auto& [serial, open] : cases_) timers_.wake_by(std::max(due(open), pacer_.next_round_at()));
-  if (timers_.reached_or_wake(bulletins_.due())) bulletins_.send(suspects());
+  if (timers_.reached_or_wake(bulletins_.due(pacer_.round_trip()))) bulletins_.send(suspects());
 }
 
 }  // namespace quorate::cluster

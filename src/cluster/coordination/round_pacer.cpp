@@ -9,18 +9,18 @@ constexpr std::size_t kRoundsRemembered = 8;
 }  // namespace
 
 Instant RoundPacer::next_round_at() const {
-  if (unanswered_.size() < kRoundsInFlight) return sent_at_ + std::max(timing_.gather, round_trip_ / 4);
+  if (unanswered_.size() < kRoundsInFlight) return sent_at_ + std::max(timing_.gather, round_trip_ / 2);
   // Each further round that goes unanswered triples the wait.
   Duration wait = timing_.repeat_first + 2 * round_trip_;
   for (std::size_t more = kRoundsInFlight; more < unanswered_.size(); ++more) wait *= 3;
   return sent_at_ + std::min(wait, timing_.round_gap_longest);
 }
 
-void RoundPacer::sent(std::size_t addressees, Instant now) {
+void RoundPacer::sent(std::size_t addressees, Duration expected_round_trip, Instant now) {
   // After a rest, what went unanswered before says nothing.
   if (now > sent_at_ + timing_.petition_lasts) {
     unanswered_.clear();
-    round_trip_ = {};
+    round_trip_ = expected_round_trip;
   }
   sent_at_ = now;
   if (addressees == 0) return;

@@ -16,7 +16,7 @@ class RoundPacer {
 
   Instant next_round_at() const;
   std::uint64_t next_number() const { return last_number_ + 1; }
-  void sent(std::size_t addressees, Instant now);  // None, if the round had only news.
+  void sent(std::size_t addressees, Duration expected_round_trip, Instant now);
   void answered(std::uint64_t number, const NodeId& by, Instant now);
 
   Duration round_trip() const { return round_trip_; }  // Of the latest round, to a third of its addressees.

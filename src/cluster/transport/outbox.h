@@ -1,6 +1,7 @@
 // How the agent's parts reach other nodes. It chooses between sending directly and by relays.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,9 @@ class Outbox {
   // Whether requests to the roll, and news, go by way of a coordinator. A small roll is quicker to ask
   // directly.
   bool coordinated() const { return large_roll() && map_.level() >= kThirdProtocolLevel; }
+  // Of this node's probes, lately. Petitions and rounds allow for it before they have measured their own.
+  Duration round_trip() const { return std::min(round_trips_[0], round_trips_[1]); }
+  void note_round_trip(Duration took) { round_trips_ = {round_trips_[1], took}; }
   std::uint64_t next_nonce() { return map_.run.value + ++nonces_; }
   CoordinatorChoice& coordinators() { return coordinators_; }
 
@@ -55,6 +59,7 @@ class Outbox {
   std::vector<Address> knocks_;
   CoordinatorChoice coordinators_;
   std::uint64_t nonces_ = 0;
+  std::array<Duration, 2> round_trips_{};  // The last two, since one may have met a stall.
 };
 
 }  // namespace quorate::cluster

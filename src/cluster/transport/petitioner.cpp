@@ -21,9 +21,8 @@ void Petitioner::open(Petition::Request request, bool urgent) {
 
 bool Petitioner::on(const Ruling& ruling) {
   if (!petition_ || ruling.nonce != petition_->nonce) return false;
-  const Duration pause = timing_.first_repeat(map_.seats());
-  timer_.start(timers_.now() + pause / 2, pause, pause);
-  pass_over_at_ = timers_.now() + 4 * pause;
+  timer_.start(timers_.now() + pause() / 2, pause(), pause());
+  pass_over_at_ = timers_.now() + 4 * pause();
   doubted_ = false;
   if (ruling.outcome != Ruling::Outcome::kAtWork) close();
   return true;
@@ -32,9 +31,8 @@ bool Petitioner::on(const Ruling& ruling) {
 void Petitioner::turn_to(const NodeEntry* coordinator) {
   if (coordinator_ == coordinator) return;
   doubted_ = std::exchange(coordinator_, coordinator) != nullptr;
-  pass_over_at_ =
-      timers_.now() + timing_.repeat_first + (1 + 2 * passed_over_) * timing_.first_repeat(map_.seats());
-  timer_.start(timers_.now(), timing_.repeat_first, timing_.first_repeat(map_.seats()) / 2);
+  pass_over_at_ = timers_.now() + timing_.repeat_first + (1 + 2 * passed_over_) * pause();
+  timer_.start(timers_.now(), timing_.repeat_first + 4 * outbox_.round_trip(), pause() / 2);
 }
 
 void Petitioner::turn() {

@@ -21,6 +21,7 @@ class Petitioner {
   bool is_open() const { return petition_.has_value(); }
 
  private:
+  Duration pause() const { return timing_.first_repeat(map_.seats()) + 8 * outbox_.round_trip(); }
   void turn_to(const NodeEntry* coordinator);
 
   const LocalMap& map_;
