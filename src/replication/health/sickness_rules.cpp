@@ -142,18 +142,23 @@ Judge::Finding Judge::sickness(const Row& row) const {
 // than the primary's own disk.
 Judge::Conduct Judge::conduct(const Row& on_probation, Duration wait) const {
   std::optional<Duration> bar, base;
+  Duration median{};
   for (const Row& other : evidence_.rows) {
     if (!other.in_record) continue;
     bar = std::max(bar, std::optional(margin() + 2 * usual_wait(other.pace, kAcute)));
     base = std::max(base, std::optional(other.pace.base(Pace::kSlices)));
+    median = std::max(median, other.pace.median(2 * kSlicesOfChange));
   }
   if (!bar) bar = std::max(timing_.last_resort / 2, margin() + 2 * usual_wait(evidence_.own_disk, kAcute));
   if (wait >= *bar + kNoiseMargin * timing_.silence_limit) return Conduct::kSickAgain;
   // A little below the bar that convicts, so that a copy which is near it does not come and go.
-  const Duration lately =
-      std::max(on_probation.pace.base(kSlicesOfChange), on_probation.pace.median(2 * kSlicesOfChange));
+  // Where only some rounds need a sync, a sound copy's median is far above its base, so like goes with like.
+  const auto exceeds = [&](Duration own, Duration others) {
+    return std::min(wait, own) > timing_.slow_margin + others * 3 / 2;
+  };
   const bool steadily = base && !others_lose(on_probation, kCleanPacketsToReturn) &&
-                        std::min(wait, lately) > timing_.slow_margin + *base * 3 / 2;
+                        (exceeds(on_probation.pace.base(kSlicesOfChange), *base) ||
+                         exceeds(on_probation.pace.median(2 * kSlicesOfChange), median));
   const bool lossy = on_probation.losses.lost_among_last(kCleanPacketsToReturn) &&
                      lossiness(on_probation, kLossesToKeepOut, 1).lost > 0;
   return wait > bar || steadily || lossy ? Conduct::kLate : Conduct::kKeepsPace;
