@@ -149,11 +149,11 @@ STORY(Moves, AFailureAtAnyStepLeavesOneOwnerWithAllTheData) {
 STORY(Status, TheFirstAnswerAfterTheVotersAreLostSaysSo) {
   Story story({.shards = 5, .racks = 5});
   const NodeNumber asked = story.primary(0);
-  EXPECT_THAT(ask(story, asked, "STATUS").text, testing::EndsWith(R"("state":"ok"})"));
+  EXPECT_THAT(ask(story, asked, "STATUS").text, testing::HasSubstr(R"("state":"ok","weak_spots":)"));
   for (const unsigned shard : {1, 2, 3}) story.cut_power(story.primary(shard));
   const std::string status = ask(story, asked, "STATUS").text;
   EXPECT_THAT(status, testing::HasSubstr("shard 3 is down"));
-  EXPECT_THAT(status, testing::EndsWith(R"("state":"down"})"));
+  EXPECT_THAT(status, testing::HasSubstr(R"("state":"down","weak_spots":)"));
 }
 
 STORY(Status, ASideWithoutAMajoritySaysSo) {
@@ -164,11 +164,12 @@ STORY(Status, ASideWithoutAMajoritySaysSo) {
   story.run_for(4s);
   for (const NodeNumber node : side) {
     EXPECT_THAT(status(node), testing::HasSubstr("this node reaches 1 of 5 voters"));
-    EXPECT_THAT(status(node), testing::EndsWith(R"("state":"down"})"));
+    EXPECT_THAT(status(node), testing::HasSubstr(R"("state":"down","weak_spots":)"));
   }
   EXPECT_THAT(status(story.primary(1)), testing::Not(testing::HasSubstr("isolated")));
   story.heal();
-  for (const NodeNumber node : side) EXPECT_THAT(status(node), testing::EndsWith(R"("state":"ok"})"));
+  for (const NodeNumber node : side)
+    EXPECT_THAT(status(node), testing::HasSubstr(R"("state":"ok","weak_spots":)"));
 }
 
 }  // namespace
