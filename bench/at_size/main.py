@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--rate", type=int, default=11000, help="operations a second (default 11000)")
     parser.add_argument("--shards", type=int, default=3, help="all but the first are empty (default 3)")
+    parser.add_argument("--replicas", type=int, default=2, help="default 2, which most scenarios need")
     parser.add_argument("--dir", help="where the nodes' folders go")
     parser.add_argument(
         "--keep",
@@ -83,7 +84,7 @@ def start_filled(
         ballast.copy_folders(kept, cluster.dir)
     else:
         cluster.start()
-        cluster.create(arguments.shards, replicas=2)
+        cluster.create(arguments.shards, arguments.replicas)
         ballast.fill(cluster, gigabytes, not arguments.uncompacted)
         if not kept:
             return
@@ -133,7 +134,7 @@ def main() -> None:
             cleanup.callback(save_logs, cluster, arguments.logs)
         cluster.program = arguments.program or cluster.program
         shard = LargeShard(cluster, Machines(), arguments.gigabytes)
-        for index in range(3 * arguments.shards):
+        for index in range((arguments.replicas + 1) * arguments.shards):
             shard.machines.add_node(cluster, index % RACKS + 1)
 
         start, busy = time.time(), min(arguments.busy, arguments.gigabytes / 8)
