@@ -99,6 +99,19 @@ def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_
     cluster.wait_identical()
 
 
+def test_a_large_shard_waits_longer_for_a_node_that_stopped_on_purpose(make_cluster):
+    cluster = make_cluster(shards=1, spares=1, compact_after="2gb")
+    assert all(cluster.call("SETRANGE", f"key{n}", MB - 100, "x") == MB - 99 for n in range(800))
+    cluster.wait_healthy()
+    copies = cluster.copies()
+    (spare,) = set(cluster.nodes) - set(copies)
+    assert copies[1].terminate() == 0
+    time.sleep(6.5)
+    copies[1].start()
+    wait_until(lambda: set(cluster.copies()) == set(copies), "the node to be back")
+    assert "taking a full copy" not in spare.log()
+
+
 def test_a_deposed_primary_repairs_the_keys_that_its_last_writes_touched(make_cluster):
     cluster = make_cluster(shards=1)
     old, *replicas = cluster.copies()
