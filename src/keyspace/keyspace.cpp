@@ -19,7 +19,8 @@ constexpr std::size_t kKeptBufferSize = 1 << 20;
 // A scan's cursor is its slot, with the cursor of that slot's table above it.
 constexpr int kSlotBits = std::bit_width(kSlotCount - 1U);
 constexpr int kRandomTries = 16;
-constexpr std::size_t kNegligibleHeap = 64 << 20;
+// Lanes cannot reuse the memory of earlier data, so with more of that a load would hold both.
+constexpr std::size_t kMaxHeapBesideLanes = 64 << 20;
 
 std::optional<Slot> first_from(const SlotSet& slots, unsigned slot) {
   const auto range = std::ranges::lower_bound(slots.ranges(), slot, {}, &SlotRange::last);
@@ -243,12 +244,10 @@ void Keyspace::read_holds() {
   if (const std::string_view value = holds_value(store_); value != holds_.value()) holds_ = Holds(value);
 }
 
-// Lanes cannot reuse the memory of earlier data, so for a time the process holds both.
+// Up to release 0.2.1 a snapshot went slot after slot. An eighth of one spans several.
 void Keyspace::begin_load(std::uint64_t stored_bytes) {
-  const std::size_t earlier = std::max(heap.resident_bytes(), used_bytes());
-  if (lanes_ || (earlier > kNegligibleHeap && earlier > memory_room_())) return;
-  // Up to release 0.2.1 a snapshot went slot after slot. An eighth of one spans several.
-  lanes_ = std::make_unique<Lanes>(store_, Lanes::Options{.look_ahead = stored_bytes / 8});
+  if (!lanes_ && std::max(heap.resident_bytes(), used_bytes()) <= kMaxHeapBesideLanes)
+    lanes_ = std::make_unique<Lanes>(store_, Lanes::Options{.look_ahead = stored_bytes / 8});
 }
 
 bool Keyspace::load_has_room() { return !lanes_ || lanes_->has_room(); }

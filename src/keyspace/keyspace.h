@@ -150,8 +150,6 @@ class Keyspace final : public replication::Dataset {
   // since the last call. So values that are replaced over and over cannot pile up.
   bool free_in_pace();
 
-  // Says how much more memory the machine can give. See begin_load().
-  void set_memory_room(std::function<std::uint64_t()> room) { memory_room_ = std::move(room); }
   // One listener at most; null for none, which is fastest.
   void set_listener(Listener* listener);
   // The memory that this thread's data holds, with what is waiting to be freed.
@@ -217,7 +215,6 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t evicted_keys_ = 0;
   bool prompt_expiry_ = false;
   KeyList written_;
-  std::function<std::uint64_t()> memory_room_ = [] { return 0; };
   std::unique_ptr<Lanes> lanes_;  // During a load.
 };
 

@@ -20,8 +20,6 @@ constexpr std::size_t kBatchesAhead = 16;
 constexpr std::size_t kMaxExcessBatches = 128;
 // Each header is found through the one before, so unaided a walk would take its cache misses one by one.
 constexpr std::size_t kDealAhead = 4096;
-// The owner's heap can shrink only once nearly all of its earlier data is freed, so that goes ahead.
-constexpr std::size_t kFreedPerByteLoaded = 3;
 constexpr Duration kBriefWait = 5ms;
 
 }  // namespace
@@ -142,17 +140,11 @@ void Lanes::retire(Duration patience) {
       share.table_effects.clear();
     }
     for (const TableEffect& effect : effects) sound_ = sound_ && apply_to_table(store_, effect);
-    free_earlier_data(kFreedPerByteLoaded * std::min(batch.entries.size(), options_.batch_bytes));
     submitted_bytes_ -= batch.entries.size();
     batch.entries.clear();
     if (spare_.size() < kBatchesAhead && batch.entries.capacity() <= 4 * options_.batch_bytes)
       spare_.push_back(std::move(submitted_.front()));
   }
-}
-
-void Lanes::free_earlier_data(std::size_t bytes) {
-  const std::size_t before = allocated_bytes;
-  while (allocated_bytes + bytes > before && store_.free_step(512)) continue;
 }
 
 bool Lanes::has_room() {

@@ -67,7 +67,6 @@ class Lanes {
   bool deal(std::string_view entries);
   void apply_share(Lane& lane, Batch& batch, Share& share);
   void retire(Duration patience);
-  void free_earlier_data(std::size_t bytes);
   void hand_over(Lane& lane);
 
   Store& store_;
