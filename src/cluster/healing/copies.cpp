@@ -17,7 +17,8 @@ Group without(Group group, const NodeEntry* node) {
 // Those that could be taking its writes within a moment.
 std::size_t holders_at_hand(const Census::Shard& shard) {
   return std::ranges::count_if(shard.holders, [&](const NodeEntry* node) {
-    return node->activity != NodeEntry::Activity::kLoading || shard.bytes <= kQuicklyLoaded;
+    return node->activity != NodeEntry::Activity::kLoading || shard.synced(node) ||
+           shard.bytes <= kQuicklyLoaded;
   });
 }
 
@@ -132,7 +133,12 @@ void CopyPlanner::shed_stalled(Census::Shard& shard) {
 void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   for (auto& [id, shard] : census_.shards) recall_departing(id, shard);
   for (auto& [id, shard] : census_.shards) {
-    while (shard.led && holders_at_hand(shard) < map_.min_copies()) {
+    // Of two copies that are told to stop, one stays until the other is back, and the shard takes writes
+    // meanwhile.
+    const bool refuses_writes = shard.in_sync < map_.min_copies();
+    if (!refuses_writes && map_.copies() > map_.min_copies() && !overdue.contains(id)) continue;
+    while (shard.led &&
+           (refuses_writes ? holders_at_hand(shard) : shard.holders.size()) < map_.min_copies()) {
       Offer offer = best_spare(shard.holders, shard.stalled);
       const bool has_no_slots = shard.record->has_no_slots();
       if (!offer.node && (!has_no_slots || map_.goal().has(id)))

@@ -124,6 +124,28 @@ STORY(CatchUp, ASkimEndsInALoadIfTheShardLosesACopyMeanwhile) {
   }
 }
 
+STORY(CatchUp, ANodeGoesBackToTheFilesThatItSkimmedIfItsShardDiesJustThen) {
+  Story story(with_slow_loads({.shards = 1, .spares = 5, .racks = 8}));
+  story.run_for(30s);
+  const NodeNumber away = story.copies(0)[1];
+  story.kill(away);
+  story.run_for(40s);
+  story.clients.stop();
+  const auto skims = probes()["load_skimmed"];
+  story.start(away);
+  story.run_for(300ms);
+  story.set_disk(away, DiskTrouble::kNone, 3s);
+  ASSERT_TRUE(story.run_until([&] { return probes()["load_skimmed"] > skims; }, 20s, 1ms));
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : copies) story.kill(node);
+  story.run_for(3s);
+  story.set_disk(away, DiskTrouble::kNone, story.plan.sync_time);
+  story.run_for(30s);
+  EXPECT_EQ(story.process(away)->data().replica().stats().status.shard, ShardId(0));
+  story.clients.start();
+  story.heal();
+}
+
 STORY(CatchUp, CopiesCompactOneAtATime) {
   Plan plan{.shards = 1, .command_gap = 5ms, .sync_time = 10ms};
   plan.replication.compact_after_bytes = 5000;

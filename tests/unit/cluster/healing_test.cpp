@@ -84,6 +84,14 @@ TEST(Healing, UnlessItHasMuchToLoad) {
   EXPECT_THAT(restored(fleet), ElementsAre(Pair(testing::AnyOf(3, 5), 0)));
 }
 
+TEST(Healing, TwoCopiesThatRestartTogetherAreNotReplacedAtOnce) {
+  Fleet fleet(6, 3, {{0, 1, 2}, {4, 5, 3}});
+  for (const unsigned number : {1, 2})
+    fleet.edit(number, [](NodeEntry& entry) { entry.leaving = entry.draining = true; });
+  EXPECT_THAT(restored(fleet), IsEmpty());
+  EXPECT_EQ(restored(fleet, {ShardId(0)}).size(), 1);
+}
+
 TEST(Healing, OfTwoJoinersOnlyOneThatHasNotBegunIsSentAway) {
   using enum NodeEntry::Activity;
   for (const unsigned returned : {2, 3}) {
