@@ -109,7 +109,7 @@ def test_a_large_shard_waits_longer_for_a_node_that_stopped_on_purpose(make_clus
     time.sleep(6.5)
     copies[1].start()
     wait_until(lambda: set(cluster.copies()) == set(copies), "the node to be back")
-    assert "taking a full copy" not in spare.log()
+    assert "is to hold shard" not in spare.log()
 
 
 def test_a_deposed_primary_repairs_the_keys_that_its_last_writes_touched(make_cluster):

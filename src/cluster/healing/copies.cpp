@@ -198,7 +198,8 @@ bool CopyPlanner::swap_away(Census::Shard& shard, const NodeEntry* node) {
   const Group rest = without(shard.holders, node);
   // A spare fills the gap meanwhile, and must not make things worse.
   if (const Offer spare = best_spare(rest);
-      spare.node && census_.spread.clash(*spare.node, rest) > census_.spread.clash(*node, rest))
+      spare.node &&
+      (spare.node->stalled || census_.spread.clash(*spare.node, rest) > census_.spread.clash(*node, rest)))
     return false;
   for (auto& [id, other] : census_.shards) {
     if (&other == &shard || !other.at_rest() || other.holders.size() != map_.copies()) continue;

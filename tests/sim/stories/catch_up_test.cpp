@@ -125,7 +125,7 @@ STORY(CatchUp, ASkimEndsInALoadIfTheShardLosesACopyMeanwhile) {
 }
 
 STORY(CatchUp, ANodeGoesBackToTheFilesThatItSkimmedIfItsShardDiesJustThen) {
-  Story story(with_slow_loads({.shards = 1, .spares = 5, .racks = 8}));
+  Story story(with_slow_loads({.shards = 3, .spares = 1, .racks = 10}));
   story.run_for(30s);
   const NodeNumber away = story.copies(0)[1];
   story.kill(away);
