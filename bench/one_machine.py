@@ -5,6 +5,7 @@ import contextlib
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -49,7 +50,10 @@ def new_cluster(
             node = cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False, host=host)
             node.wrapper = wrapper(node.port)
         cluster.start()
-        cluster.create(arguments.shards, replicas=2)
+        cluster.run("create", "--shards", arguments.shards, *(node.address for node in cluster.nodes))
+        for node in cluster.nodes[:: len(cluster.nodes) // 30 + 1]:  # Asking 1,500 nodes takes minutes.
+            while node.admin("STATUS")["state"] != "ok":
+                time.sleep(0.1)
         yield cluster, cluster.add_gateway().address if arguments.gateway else cluster.address, folder
 
 

@@ -197,14 +197,15 @@ void Coordinator::turn() {
     rule(pair.second, Outcome::kGivenUp);
     return true;
   });
-  if (!cases_.empty() && timers_.reached(pacer_.next_round_at())) {
+  if (!cases_.empty() && timers_.reached(pacer_.next_round_at(map_.seats()))) {
     std::vector<Case*> cases;
     for (auto& [serial, open] : cases_) {
       if (timers_.reached(due(open))) cases.push_back(&open);
     }
     if (!cases.empty()) put(cases);
   }
-  for (const auto& [serial, open] : cases_) timers_.wake_by(std::max(due(open), pacer_.next_round_at()));
+  for (const auto& [serial, open] : cases_)
+    timers_.wake_by(std::max(due(open), pacer_.next_round_at(map_.seats())));
   if (timers_.reached_or_wake(bulletins_.due(pacer_.round_trip()))) bulletins_.send(suspects());
 }
 

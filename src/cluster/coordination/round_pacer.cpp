@@ -8,8 +8,9 @@ constexpr std::size_t kRoundsRemembered = 8;
 
 }  // namespace
 
-Instant RoundPacer::next_round_at() const {
-  if (unanswered_.size() < kRoundsInFlight) return sent_at_ + std::max(timing_.gather, round_trip_ / 2);
+Instant RoundPacer::next_round_at(std::size_t seats) const {
+  if (unanswered_.size() < kRoundsInFlight)
+    return sent_at_ + std::max<Duration>(timing_.round_gap_per_seat * seats, round_trip_ / 2);
   // Each further round that goes unanswered triples the wait.
   Duration wait = timing_.repeat_first + 2 * round_trip_;
   for (std::size_t more = kRoundsInFlight; more < unanswered_.size(); ++more) wait *= 3;

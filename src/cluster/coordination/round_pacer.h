@@ -14,7 +14,7 @@ class RoundPacer {
  public:
   explicit RoundPacer(const Timing& timing) : timing_(timing) {}
 
-  Instant next_round_at() const;
+  Instant next_round_at(std::size_t seats) const;
   std::uint64_t next_number() const { return last_number_ + 1; }
   void sent(std::size_t addressees, Duration expected_round_trip, Instant now);
   void answered(std::uint64_t number, const NodeId& by, Instant now);

@@ -34,8 +34,15 @@ IndirectProber::Inquiry& IndirectProber::open(const NodeEntry& entry, bool rack)
     inquiry = {.entry = &entry, .run = entry.run, .since = now, .next_probe = now + timing_.probe_window / 2};
   inquiry.until = now + timing_.inquiry_lasts;
   if (rack) racks_.poll(entry.rack);
-  if (rack && !std::exchange(inquiry.rack, true))
-    inquiry.next_probe = std::min<Instant>(inquiry.next_probe, now + timing_.rack_silence / 2);
+  if (!rack || std::exchange(inquiry.rack, true)) return inquiry;
+  inquiry.next_probe = std::min<Instant>(inquiry.next_probe, now + timing_.rack_silence / 2);
+  // The wait runs from the first suspect of this poll, but a later one still gets half of it.
+  Instant first = inquiry.since;
+  for (const auto& [key, other] : inquiries_) {
+    if (other.rack && other.entry->rack == entry.rack) first = std::min(first, other.since);
+  }
+  first = std::min(std::max(first, racks_.unanswered_since(entry.rack)), inquiry.since);
+  inquiry.head_start = inquiry.since - first;
   return inquiry;
 }
 
@@ -119,7 +126,9 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   }
   const Duration window = timing_.probe_window;
   if (inquiry.refused) share_finding(inquiry, true);
-  const Duration wait = inquiry.rack && racks_.silent(entry.rack) ? timing_.rack_silence : window;
+  const Duration wait = inquiry.rack && racks_.silent(entry.rack)
+                            ? std::max(timing_.rack_silence - inquiry.head_start, timing_.rack_silence / 2)
+                            : window;
   const bool lost = inquiry.lost =
       inquiry.refused || timers_.reached_or_wake(std::max(inquiry.since, punctual_since) + wait + slack());
   if (lost) report(inquiry);

@@ -59,7 +59,8 @@ class IndirectProber {
     Instant next_probe;
     Instant next_knock;  // Not before this, and only when asked again.
     bool refused = false;
-    bool rack = false;  // The asker found its whole rack silent.
+    bool rack = false;      // The asker found its whole rack silent.
+    Duration head_start{};  // By which that rack's silence was in question before this run's.
     bool lost = false;
     bool first_hand = false;
     bool owes_finding = false;
