@@ -99,6 +99,16 @@ STORY(Logger, WritesResumeSoonAfterTheSecondDeath) {
   }
 }
 
+STORY(Logger, AFrozenReplicaThatIsStillLinkedDoesNotStopWritesAgain) {
+  Bereft story;
+  story.lose_two(Loss::kPause);
+  EXPECT_LT(story.own_outage(), 1);
+
+  for (const Instant end = story.now() + 3s; story.now() < end;) ASSERT_LT(story.own_outage(), 0.1);
+  story.regain({story.second}, Loss::kPause);
+  story.finish();
+}
+
 STORY(Logger, IsNotInSyncNotReadyAndServesNothing) {
   Bereft story;
   const NodeNumber logger = story.log_writes();
