@@ -56,6 +56,8 @@ def test_no_node_goes_on_using_an_old_address_so_a_later_failover_is_like_any_ot
     pods = make_pods(5)
     cluster = pods.cluster
     keys = [cluster.key(shard) for shard in range(5)]
+    gateway = cluster.add_gateway()
+    assert all(gateway.call("SET", key, "before") == "OK" for key in keys)
     for rack in ("rack-2", "rack-3"):
         for node in cluster.rack(rack):
             pods.move(node)
@@ -64,7 +66,7 @@ def test_no_node_goes_on_using_an_old_address_so_a_later_failover_is_like_any_ot
     old = ",".join(node.host.replace("127.2.", "127.1.") for node in cluster.nodes if node.rack != "rack-1")
     strays = count_packets(f"meta l4proto udp ip daddr {{ {old} }}")
     cluster.kill(cluster.rack("rack-1"))
-    assert all(cluster.call("SET", key, "after") == "OK" for key in keys)
+    assert all(gateway.call("SET", key, "after") == "OK" for key in keys)
     assert strays() == 0
 
 

@@ -51,29 +51,6 @@ def only_noise_kept_nodes_in(output):
     return counted and all(line.startswith(tuple(known)) for line in broken)
 
 
-def only_a_wrong_drop_let_the_primary_back(output, folder):
-    """Whether the one broken promise is one brief return of a lossy primary that had just dropped a sound replica."""
-    broken = re.findall(r"VIOLATION: with loss-(\d+), the node returned while it was sick", output)
-    if len(broken) != 1 or "FAIL: sick machines (1). The evidence" not in output:
-        return False
-    began, sick = re.search(rf"(\S+) +\S+ +lose {broken[0]}% of packets.* from (\d+) to", output).groups()
-    watch = re.search(rf"(\S+) +\S+ +loss-{broken[0]}: it left after \d+ ms, and returned 1 times", output)
-    steps = sorted(
-        (line[11:23], path.stem == f"node-{sick}", line)
-        for path in folder.glob("node-*.log")
-        for line in path.read_text().splitlines()
-        if watch and began <= line[11:23] <= watch[1] and re.search(": (dropped|admitted) | took over ", line)
-    )
-    story = "\n".join(f"{'sick' if own else 'other'} {line}" for _, own, line in steps)
-    return bool(
-        re.fullmatch(
-            rf"sick .* dropped .* packets to it were lost.*\nother .* took over .*\n"
-            rf"(other .* admitted .*\n){{2}}other .* dropped \S+ \S+:{sick}\) .*",
-            story,
-        )
-    )
-
-
 def test_help_lists_the_scenarios():
     assert SCENARIOS["pause"] == " "
     assert SCENARIOS["partition"] == "*"
@@ -108,8 +85,6 @@ def test_a_sick_machine_is_routed_around_in_time(scenario, calm, part, tmp_path)
     if only_noise_kept_nodes_in(result.stdout):
         pytest.xfail("an open bug: a busy shard keeps a sick machine")
     assert re.findall(r"([a-z0-9-]+): it (?:left|stayed)", result.stdout) == ailments
-    if scenario == "sick-primary" and only_a_wrong_drop_let_the_primary_back(result.stdout, tmp_path):
-        pytest.xfail("an open bug: a lossy primary drops a sound replica, so its heir needs it back")
     assert result.returncode == 0
 
 

@@ -119,5 +119,24 @@ STORY(Sickness, AMachineThatStuttersOrHasASlowDiskIsFoundAmidThePeaksNoise) {
   }
 }
 
+// On its own evidence a shard needs 3.2 s for a delay that stands out so little.
+STORY(Sickness, AHostThatOneShardHasFoundSlowLeavesAnotherSooner) {
+  Ward ward({.shards = 5, .racks = 5, .nodes_per_host = 3, .latency = 5ms});
+  ward.run_for(5s);
+  const NodeNumber second = ward.candidate(0);
+  const NodeNumber first = ward.nodes([&](NodeNumber node) {
+                                 return node != second &&
+                                        ward.machine(node).host == ward.machine(second).host &&
+                                        !ward.process(node)->data().replica().leading();
+                               })
+                               .at(0);
+  ward.set_disk(first, DiskTrouble::kNone, 300ms);
+  ASSERT_TRUE(ward.run_until([&] { return ward.events("evict") == 1; }, 5s));
+  ward.run_for(1s);
+  EXPECT_TRUE(ward.in_sync(second));
+  ward.network.impair({second}, ward.all_but({second}), {.loss = 0, .least_delay = 25ms}, true);
+  EXPECT_LT(ward.seconds_until_out(second), 1.2);
+}
+
 }  // namespace
 }  // namespace quorate::sim

@@ -1,6 +1,9 @@
 // A lack of processor time causes no further work, and costs no node and no copy.
 #include "sim/starvation.h"
 
+#include <map>
+#include <ranges>
+
 #include "cluster/transport/host_budget.h"
 #include "sim/stories/ward.h"
 
@@ -16,9 +19,9 @@ STORY(Starvation, WritesResumeAtOnceAfterTwoSecondsWithNoProcessorTime) {
 }
 
 STORY(Starvation, AddsLittleTrafficAndARackStillFailsOver) {
-  const std::uint64_t calm_for_3s = starve({}, 1).datagrams;
+  const std::uint64_t calm_rate = starve({}, 1).datagrams / 3;
   const Recovered crowded = starve({.loops_per_core = 20}, 1);
-  EXPECT_LT(crowded.datagrams / 8, 3 * calm_for_3s / 3 / 2);
+  EXPECT_LT(crowded.datagrams / (5 + 3), calm_rate * 3 / 2);
   const Recovered lost = starve({.loops_per_core = 20, .kills_a_rack = true}, 1);
   EXPECT_LT(lost.outage, 2s);
   EXPECT_EQ(crowded.harmed + crowded.false_fails + lost.harmed + lost.false_fails, 0);
@@ -42,16 +45,18 @@ STORY(Starvation, AHostKeepsToItsBudgetThoughAllItsShardsLosePackets) {
                .command_gap = 5ms,
                .first_retransmit = 200ms});
   story.network.impair(story.all(), story.all(), {.loss = 0.03}, true);
-  story.run_for(5s);
-  unsigned sent = 0;
+  story.run_for(2s);
+  std::map<NodeNumber, unsigned> sent;
   story.drop<cluster::Echo>([&](NodeNumber from, NodeNumber, const cluster::Echo& echo) {
-    sent += story.machine(from).host == 0 && !echo.answer;
+    sent[from] += !echo.answer;
     return false;
   });
-  story.run_for(3s);
-  fmt::print("{} echoes a second\n", sent / 3);
-  EXPECT_GT(sent, 0);
-  EXPECT_LT(2 * sent / 3, cluster::HostBudget::kDatagramsPerSecond);  // It answers as many.
+  constexpr Duration kSpan = 6s;
+  story.run_for(kSpan);
+  const unsigned share = cluster::HostBudget::kDatagramsPerSecond / 30;
+  const unsigned most = std::ranges::max(sent | std::views::values);
+  EXPECT_GT(most, share);
+  EXPECT_LE(most, share * ((kSpan + cluster::HostBudget::kSavedUp) / 1s));
 }
 
 }  // namespace

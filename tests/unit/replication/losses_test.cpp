@@ -37,6 +37,13 @@ TEST(Losses, OnlyALinkThatCarriedMuchAndLostLittleIsFarBetter) {
   EXPECT_FALSE(slight.losses.far_better_than(spell));
 }
 
+TEST(Losses, CleanPacketsFromBeforeASpellDoNotHideThatBothLinksLoseSince) {
+  Link other;
+  other.send(100, 100, 0);
+  other.send(16, 7, 1);
+  EXPECT_FALSE(other.losses.far_better_than({116, 23}));
+}
+
 TEST(Losses, PacketsThatWereOnlyLateDoNotAddUp) {
   Link link;
   for (int i = 0; i < 50; ++i) {
