@@ -36,4 +36,21 @@ With [a brake](prototypes/firmer-brake.patch) that was full from 2 MB a second a
 A model tester then ran a backup at 3 MB a second beside a gateway's writes of 7 MB a second. A held write parks the gateway's shared link, so another client's `GET` waited 5.6 to 6.0 s, where it had waited 0.2 s at most.
 redis-py with a timeout of 2 s retried, and counted twice. That is worse than a backup that fails with an error. Writes can be slowed further only once a gateway's reads no longer queue behind them.
 
-**Still open.** The gentle brake has that stall too under heavier load: the tester saw a `GET` wait 6.7 s beside a backup at 10 MB a second and 50 writers.
+The gentle brake had that stall too under heavier load: the tester saw a `GET` wait 6.7 s beside a backup at 10 MB a second and 50 writers.
+
+## The brake became a meter, and reads got a link of their own
+
+The holds were stretches of time, and all that had queued passed between two of them. So deep pipelines outran slow work whatever the holds were.
+The gate now opens for the bytes that the work has earned, and closes again in the middle of a turn. Work earns that fully from 2 MB a second, down from 8.
+The earlier objection, that the first waiting client would always be served, is met by having parked clients take turns.
+
+A gateway opens a second shared link for reads once a write has waited for 20 ms. In the tester's script, the longest `GET` went from 6.7 s to 0.02 s. Its writes still wait for 6 s, in the order in which they came, since the script offers 30 MB a second and the shard may take 5.
+Having the node refuse a gateway's held writes was weighed on paper. It needs a new refusal, and sends large values again and again.
+
+Two stories showed further causes, both at the start of the work. The stream passed the backlog before a far copy's first acknowledgement had earned any hold, so new work is now trusted for 100 ms.
+A move's export began when the move was offered, and was lost before the target had answered. It now begins at that answer.
+
+`HeavyWrites.ACopyOnAVeryNarrowLinkComesBack`, `HeavyWrites.ARangeMovesOverAVeryNarrowLink` and `test_a_slow_backup_ends_beside_heavy_writes_and_holds_up_no_read` each failed first.
+
+**What stays, on purpose.** Work that goes at under 2 MB a second, or a copy that was dropped for being slow, may still be outrun. Nothing tells such a link from a sick one, and a copy that cannot carry the shard's writes would be dropped again as soon as it was admitted.
+A backup could end with no brake at all if the primary spooled it to its own disk. That was not built, since it takes as much disk again as the data.
