@@ -20,7 +20,7 @@ constexpr int kGrowthsToLearnDelay =
 constexpr Duration kGrowEvery = 4ms;
 constexpr double kBoldGrowth = 1.15;
 constexpr double kWaryGrowth = 1.01;
-constexpr unsigned kWaryGrowths = 45;  // They take the rate a little past where it was cut.
+constexpr unsigned kGrowthsToTrustCut = 8;
 
 }  // namespace
 
@@ -100,7 +100,7 @@ bool BulkPace::note_delivered(const Delivery& delivery) {
 
 // A slow flow bears more than a fast one, which evens out the flows that share a queue.
 Duration BulkPace::bearable_delay(const Manners& manners) const {
-  const Micros beyond_calm = std::max<Micros>(manners.queue, spread_ * calm_delay_);
+  const Micros beyond_calm = std::max<Micros>(manners.queue + end_.batching, end_.spread * calm_delay_);
   return std::chrono::duration_cast<Duration>(calm_delay_ + beyond_calm) + time_for(kSmallestStep);
 }
 
@@ -125,9 +125,11 @@ void BulkPace::adapt(const Delivery& delivery, const Manners& manners) {
     return;
   const double carried = static_cast<double>(delivery.delivered - queue_seen_->delivered) /
                          Micros(delivery.at - queue_seen_->at).count();
-  rate_ = std::max(kSlowestRate, manners.kept * std::min(carried, rate_));
+  // Two stalls in a row look like a queue on a very slow path, so that is believed only if it lasts.
+  const double least = wary_growths_ + kGrowthsToTrustCut > end_.wary_growths ? 0 : rate_ / 2;
+  rate_ = std::max({kSlowestRate, least, manners.kept * std::min(carried, rate_)});
   credit_ = std::min(credit_, 0.0) - rate_ * (delay - calm_delay_).count();  // It lets the queue drain.
-  wary_growths_ = kWaryGrowths;
+  wary_growths_ = end_.wary_growths;
   queue_seen_.reset();
 }
 

@@ -31,10 +31,17 @@ class BulkPace {
   // Sends about this many bytes, and returns how many it sent. None if it has to wait for something else.
   using Step = absl::FunctionRef<std::optional<std::size_t>(std::size_t bytes)>;
 
-  // Where a step counts as delivered. A sync takes a batch of steps, and its time varies far more.
-  enum class End { kMachine, kDisks };
+  // Where a step counts as delivered.
+  struct End {
+    double spread;          // How far delays pass the calm one with no queue, as a multiple of that.
+    Duration batching;      // The same, however short the calm delay is.
+    unsigned wary_growths;  // After a cut.
+  };
+  static constexpr End kFarMachine{0.5, 0us, 45};
+  // Copies sync and apply steps in batches, so these delays vary far more, and more cuts are false alarms.
+  static constexpr End kFarDisks{3, 1500us, 15};
 
-  explicit BulkPace(End end = End::kMachine) : spread_(end == End::kDisks ? 3 : 0.5) {}
+  explicit BulkPace(const End& end = kFarMachine) : end_(end) {}
 
   // Takes the steps that are due, for as long as the thread can spare. Returns when to call again, which is
   // never if a step had to wait.
@@ -61,7 +68,7 @@ class BulkPace {
   Duration time_for(double bytes) const { return Duration(static_cast<Duration::rep>(bytes / rate_)); }
   double bytes_in(Duration time) const { return rate_ * static_cast<double>(time.count()); }
 
-  double spread_;      // How far delays may pass the calm one with no queue, as a share of that.
+  End end_;
   double rate_ = 16;   // Bytes in a microsecond.
   double credit_ = 0;  // Bytes. A step may go unless this is negative.
   std::optional<Instant> credited_at_;

@@ -63,7 +63,7 @@ class OutboundMove {
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t bytes_confirmed_ = 0;
   std::deque<std::size_t> unconfirmed_;  // The sizes of the frames in flight.
-  BulkPace pace_{BulkPace::End::kDisks};
+  BulkPace pace_{BulkPace::kFarDisks};
   Round last_round_;
 };
 

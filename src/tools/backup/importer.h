@@ -68,7 +68,7 @@ class Importer {
   bool continues_key_ = false;         // They do.
   std::deque<std::string> in_flight_;  // Batches that may take effect in any order.
   replication::Delivery delivery_;     // Of those.
-  replication::BulkPace pace_{replication::BulkPace::End::kDisks};
+  replication::BulkPace pace_{replication::BulkPace::kFarDisks};
 };
 
 }  // namespace quorate::tools
