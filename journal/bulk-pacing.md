@@ -30,6 +30,7 @@ Snapshots keep their own pace by time, and share only the brake. The limit of tw
 - **Learning the calm delay in 500 ms.** On a long or slow path the flow took its own queue for distance, and the queue grew to over a minute. The time now grows with the delay.
 - **Cutting by a fixed share.** A flow that starts at 16 times a slow link's rate needed many cuts. It now falls to what the path has delivered.
 - **The same rules for moves as for copies.** A move's steps end at disks, whose stalls each cut the rate to nearly nothing. On a busy machine 0.6 GB took 21 and 24 s. A first cut now halves the rate at most, and such flows grow sooner, which gave 5.7 and 8.6 s.
+- **Four fifths of the thread for every urgent copy.** Once a logger let writes go on during the copy, clients never drained their backlog, and their p99 was about 1 s. Only a copy for which writes are refused now takes that much.
 - **Blaming the disk for the clients' p99.** Writing snapshots in steps of 256 KiB, not 2 MiB, changed nothing (10.0 against 9.5 ms). Beside a plain writer at 2.8 GB/s, a small sync stayed under 1 ms.
 
 A restore's primary spent a third of its time setting up a scratch store to check each batch. The tool now also deals a file's slots out to threads, and keeps batches of 64 KiB in flight. A batch that continues a large value waits for those before it, since a node may refuse one request and take the next.

@@ -1,6 +1,7 @@
 #include "replication/bulk_pace.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace quorate::replication {
@@ -25,15 +26,16 @@ constexpr unsigned kGrowthsToTrustCut = 8;
 }  // namespace
 
 struct BulkPace::Manners {
-  Duration queue;    // The longest that it lets stand.
-  double kept;       // Of the path's rate, after a cut.
-  double fastest;    // Bytes in a microsecond.
-  int thread_share;  // Its time in a turn, as a multiple of all other work's.
+  Duration queue;       // The longest that it lets stand.
+  double kept;          // Of the path's rate, after a cut.
+  double fastest;       // Bytes in a microsecond.
+  double thread_share;  // Its time in a turn, as a multiple of all other work's.
 };
 
 Instant BulkPace::turn(Urgency urgency, absl::FunctionRef<Delivery()> look, Step step) {
-  const Manners manners =
-      urgency == Urgency::kUrgent ? Manners{1500us, 0.85, 4000, 4} : Manners{300us, 0.7, 400, 1};
+  constexpr std::array kByUrgency{Manners{300us, 0.7, 400, 0.25}, Manners{1500us, 0.85, 4000, 0.5},
+                                  Manners{1500us, 0.85, 4000, 4}};
+  const Manners manners = kByUrgency[static_cast<std::size_t>(urgency)];
   Delivery delivery = look();
   const Instant began = delivery.at;
   if (!credited_at_) credited_at_ = turn_ended_ = grown_at_ = began - kShortestBurst;

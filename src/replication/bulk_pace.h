@@ -17,7 +17,11 @@
 
 namespace quorate::replication {
 
-enum class Urgency { kRoutine, kUrgent };
+enum class Urgency {
+  kRoutine,
+  kUrgent,
+  kVital,  // Writes are refused until it ends, so it also goes before the clients that retry them.
+};
 
 // The bytes that a connection has been given since it opened, and those that have reached the far machine.
 struct Delivery {

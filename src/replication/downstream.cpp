@@ -50,6 +50,7 @@ Offset Downstream::write_limit(Instant now) {
 
 Urgency Downstream::urgency() const {
   const View& view = *context_->view;
+  if (!view.takes_writes()) return Urgency::kVital;
   const bool shard_at_risk = view.in_sync.size() < std::max(view.min_copies, 2U);
   return shard_at_risk || brake_.pressed() ? Urgency::kUrgent : Urgency::kRoutine;
 }

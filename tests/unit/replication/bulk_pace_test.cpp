@@ -106,7 +106,9 @@ TEST(BulkPace, DelayThatIsNoQueueDoesNotStarveAFlow) {
   EXPECT_GT(carry({.stall = 10ms}, {kRoutine}).total, 0.5);
 }
 
-TEST(BulkPace, CostlyStepsLeaveTheThreadToOtherWork) {
+// Beside other work of 2 ms in each turn, with steps that take 500 us.
+Duration longest_turn(Urgency urgency) {
+  Duration longest{};
   BulkPace pace;
   Delivery delivery{Instant() + 1s};
   const auto step = [&](std::size_t bytes) {
@@ -116,9 +118,16 @@ TEST(BulkPace, CostlyStepsLeaveTheThreadToOtherWork) {
   for (int turn = 0; turn < 1000; ++turn) {
     const Instant began = delivery.at += 2ms;
     pace.turn(
-        kRoutine, [&] { return delivery; }, step);
-    ASSERT_LE(delivery.at - began, 2500us);
+        urgency, [&] { return delivery; }, step);
+    longest = std::max(longest, delivery.at - began);
   }
+  return longest;
+}
+
+TEST(BulkPace, ClientsKeepMostOfTheThreadUnlessTheirWritesAreRefused) {
+  EXPECT_LE(longest_turn(kRoutine), 500us);
+  EXPECT_LE(longest_turn(kUrgent), 1ms);
+  EXPECT_GE(longest_turn(kVital), 6ms);
 }
 
 }  // namespace
