@@ -33,7 +33,7 @@ struct Loan : IoThread::Socket {
 
 class IoThreads {
  public:
-  static constexpr unsigned kMost = 16;
+  static constexpr unsigned kMost = 8;  // They saturate the loop, and more would only cost it wake-ups.
 
   explicit IoThreads(Loop& loop) : loop_(loop) {}
   ~IoThreads();

@@ -1,12 +1,11 @@
 #include "node/io_tuner.h"
 
-#include <algorithm>
+#include <utility>
 
 namespace quorate::node {
 namespace {
 
 constexpr Duration kLookAtTrafficEvery = 100ms;
-constexpr unsigned kMostIoThreads = 8;
 // Outside these three, the sockets are not what keeps the data thread busy, and threads would only add to the
 // cost. See journal/io-threads.md.
 constexpr Duration kLongestTimeForARead = 50us;
@@ -27,7 +26,7 @@ Instant IoTuner::tick(Instant now) {
                   seen_.bytes - before.bytes <= kMostBytesPerCommand * commands;
   }
   if (!worthwhile_) return threads_.set_count(0), kNever;
-  return scaler_.tick(now, std::min(spare_processors_, kMostIoThreads));
+  return scaler_.tick(now, spare_processors_);
 }
 
 }  // namespace quorate::node
