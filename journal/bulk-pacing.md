@@ -36,3 +36,26 @@ Snapshots keep their own pace by time, and share only the brake. The limit of tw
 A restore's primary spent a third of its time setting up a scratch store to check each batch. The tool now also deals a file's slots out to threads, and keeps batches of 64 KiB in flight. A batch that continues a large value waits for those before it, since a node may refuse one request and take the next.
 
 ## Figures
+
+These come from `bench/large-shard`, with varied values, 91 slots and 11,000 checked ops/s. Each p99 is the median over tenths of a second, of writes. Sizes are the bytes that were sent.
+
+On a quiet machine of 32 cores, where all nodes share one disk and the calm p99 is 2.2 ms:
+
+| Scenario | GB | Seconds, in each run | GB/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| `urgent-copy`, with writes refused and retried, from the kill to the admission | 1.73 | 2.9, 3.2 | 0.54 to 0.59 | |
+| The same at 5 Gbit/s | 1.73 | 4.0 | 0.43, or 69% of the link | |
+| `fill-machine`, two copies | 1.16 | 1.6 | 0.74 | 9.5 |
+| `fill-machine:1` | 1.17 | 11.4 | 82% of the link | 5.5 |
+| `backup` | 1.74 | 6.2, 5.5 | 0.28 to 0.31 | 6.8, 6.1 |
+| `reshard`, before its cuts were softened | 1.32 | 8.8 | 0.15 | 5.1 |
+| `restore`, with its trial reading, before the scratch store went | 1.74 | 22.1 | 0.08 | |
+
+On four busy cores with the folders in memory, one run each of `fill-machine` gave these p99s, calm and then during the copies:
+
+| Link | One piece a turn | Paced |
+| --- | --- | --- |
+| 1 Gbit/s | 3.7, 18.2 ms, for 3.9 s | 5.9, 9.2 ms, for 5.4 s |
+| 0.3 Gbit/s | 4.2, 22.5 ms, for 13.2 s | 6.1, 7.7 ms, for 16.7 s |
+
+The aim of at most twice the calm p99 is missed on the quiet machine. The rise is there with no limit on the link, and a top rate of 0.15 GB/s for each copy left it at 8 ms. Its cause has not been found.
