@@ -5,12 +5,14 @@
 namespace quorate::drill {
 namespace {
 
-// A full copy then takes about a minute.
+// A full copy then takes over 20 s, and begins anew after each fault.
 constexpr std::size_t kFillerValueBytes = 64 << 10;
-constexpr std::size_t kFillerValues = 1000;
+constexpr std::size_t kFillerValues = 320;
 constexpr std::size_t kCappedBytesPerSecond = 1 << 20;
 
-void fill_shard(Drill& drill, const SlotSet& slots) {
+// Returns the shard as it then is. A busy machine may change its primary meanwhile.
+View::Shard fill_any_shard(Drill& drill) {
+  const SlotSet slots = drill.any_shard().slots;
   std::vector<client::Command> writes;
   for (unsigned number = 0; writes.size() < kFillerValues; ++number) {
     const std::string key = fmt::format("filler:{}", number);
@@ -19,7 +21,18 @@ void fill_shard(Drill& drill, const SlotSet& slots) {
     std::ranges::generate(value, [&] { return static_cast<char>(drill.random()); });
     writes.push_back({"SET", key, std::move(value)});
   }
-  pipeline(drill.slot_map(), drill.fleet.access(), writes);
+  drill.expect("recovery", "the shard to be filled", kHealingLimit, [&]() -> std::optional<std::string> {
+    try {
+      // One at a time, since all at once would swamp the network's relay.
+      for (const client::SlotMap map = drill.slot_map(); !writes.empty(); writes.pop_back())
+        pipeline(map, drill.fleet.access(), {writes.back()});
+    } catch (const client::RefusedError& error) {
+      return error.what();
+    }
+    return std::nullopt;
+  });
+  drill.heal();
+  return *std::ranges::find(drill.view().shards, slots, &View::Shard::slots);
 }
 
 // Returns the logger's node.
@@ -38,9 +51,8 @@ std::size_t await_logger(Drill& drill, const View::Shard& shard) {
 }
 
 void third_failures(Drill& drill) {
-  const View::Shard shard = drill.any_shard();
+  const View::Shard shard = fill_any_shard(drill);
   const Nodes primary{shard.primary()};
-  fill_shard(drill, shard.slots);
   drill.fleet.cut_power(shard.replicas());
   drill.fleet.damage({.from = shard.members(),
                       .to = drill.fleet.all() - shard.members(),
