@@ -88,6 +88,10 @@ class LargeShard:
                 os.fsync(file.fileno())
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def forget(self, node: Node) -> None:
+        command = "forget", self.cluster.address, node.id
+        until(lambda: self.cluster.run(*command, check=False).returncode == 0, "forget")
+
     def wipe(self, node: Node) -> None:
         self.reboot(node)
         shutil.rmtree(node.dir)

@@ -41,7 +41,7 @@ def run(shard: LargeShard, gigabits: str = "0", gigabytes: str = "1") -> None:
     cluster.stop(lost)
     for node in lost:
         shard.wipe(node)
-        until(lambda: cluster.run("forget", cluster.address, node.id, check=False).returncode == 0, "forget")
+        shard.forget(node)
     joiners = [shard.machines.add_node(cluster, int(host.rack.removeprefix("rack-"))) for _ in lost]
     before = shard.machines.received(host)
     cluster.start(joiners)

@@ -3,7 +3,7 @@
 import re
 
 from ..ballast import PATIENCE
-from ..shard import LargeShard, until
+from ..shard import LargeShard
 
 
 def run(shard: LargeShard, gigabits: str = "0") -> None:

@@ -21,6 +21,6 @@ def run(shard: LargeShard, gigabits: str = "0") -> None:
     cluster.wait_healthy(PATIENCE)
     for node in until(shard.spares, "a node to be left over"):
         node.terminate()
-        until(lambda: cluster.run("forget", cluster.address, node.id, check=False).returncode == 0, "forget")
+        shard.forget(node)
         shard.wipe(node)
     cluster.wait_healthy(PATIENCE)
