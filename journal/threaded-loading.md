@@ -46,3 +46,25 @@ three quarters of the disk's rate, so it was left alone. Padding less would be t
 
 The manual restarted a machine's nodes in turn, which multiplies the time by their number. A whole rack at once proved safe, but for one waste. Where two copies of a shard shared the rack, the shard
 looked short of its minimum and borrowed a replica, in 7 of 8 runs on busy cores. It now borrows at once only if it really refuses writes.
+
+## The result
+
+`bench/large-shard --gigabytes 17 --busy 0.2 --replicas 1 --shards 4 --uncompacted sizes roll power-cut load:4` ran once on a quiet 32-core AMD EPYC virtual machine, under 11,000 checked ops/s.
+The shard had 93 million keys in 20 GB of memory. It had two copies, since three did not fit on the one disk. Their files were 4 to 6 GB of snapshot and 8 to 13 GB of log.
+
+| At 17 GB | Measured |
+| --- | --- |
+| Loading on four cores | 17.0 s, which is 1.00 GB/s |
+| From a restart after a power cut to the first write | 16.7 s, which is 0.98 s a GB |
+| Restarting a rack that has one copy, until full strength | 12.4 and 12.7 s, with no full copy, and no request slower than 31 ms |
+
+Seven such racks project to 90 s. Where four such nodes share a disk of 2.1 GB/s, reading alone would take about 30 s a rack, or 3.5 minutes in all.
+
+A node of 1.5 GB loaded on four cores of a shared machine as follows, in three alternating runs.
+
+| Its snapshot | One thread | Now |
+| --- | --- | --- |
+| In the form of release 0.2.1 | 3.76, 3.67, 3.20 s | 2.69, 2.64, 2.07 s |
+| In the new form | 3.60, 3.30, 3.60 s | 1.41, 1.36, 2.43 s |
+
+So the upgrade from 0.2.1 itself, which reads old files, projects to 25 to 30 s a rack.
