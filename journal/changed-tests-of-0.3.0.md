@@ -39,3 +39,26 @@ A fault test may not be eased. So a model reviewer, which wrote none of the chan
 `test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back` killed a recovered lone primary as soon as it had shown a key, and demanded the key after its restart.
 A copy logs its commit mark after 50 ms of rest, and a lone copy withholds the keys beyond that mark. The test's first read had always come 55 ms after the take-over, and now comes after 2 ms; why it moved was not traced.
 0.2.1 withholds the key too when it is killed that soon. The first mend made the test wait 0.3 s before the kill. A second model reviewer called that an eased test, so the test is as it was, and a lone primary now logs the mark for what it inherited before any reply leaves.
+
+## The changes after 01a45114
+
+These came with loggers, shedding, the coordinator and the work on large shards. A model reviewer, which wrote none of them, read them up to 5da3d9ab. It undid the change to the story of `S16_doubt` and ran that story. The other verdicts come from reading. No broken switch and no row of `models/check` was deleted.
+
+### Looser
+
+- **`Brake.NoWriteWaitsForLong` allows a hold of 500 ms, where it demanded one of exactly 200 ms.** It would now also pass with no hold at all. **`Brake.ItLetsGoOfWorkThatIsOutrunAllTheSame`** demands 6,900 MB in place of 7,000 MB. Both now use work of 2 MB/s in place of 10 MB/s. The brake holds writes longer by design, so that work on a slow link ends. A new test keeps the limit of 200 ms at 10 MB/s.
+- **CI runs the cluster tests under ThreadSanitizer only with `IO_THREADS=2`.** That covers the new threads, but no longer the default setting. Nobody had listed this.
+
+### Outdated, and fairly replaced
+
+- **The story of `S16_doubt`** keeps the deposed primary from refuting its FAIL until the renewal. Nobody had listed this. Without that step the renewal that the story needs never comes. The story's checks are the same.
+- **The simulator's check of N10** counts a logger as a write's second holder, and so does the test of a repeat in `test_lone_copy.py`. The simulator also demands that the logger has synced the write, and the test keeps its old assertion under `log-first no`.
+- **`test_a_short_absence...`** and **the stories that call `leave_behind`** need more to force a full copy, since logs now reach further back. They still force one, and keep its checks.
+- **Three tests of a gateway's links** used `WATCH`, which no longer takes a private link. Each now takes or checks its link in another way.
+- **Two stories of `STATUS`** match the same state before a new last key. **The tests of comparison, admission and frames** follow new interfaces with the same limits. **The stand-in for `systemctl restart`** takes several units.
+- **Two scripts of fixed bugs** became tests in `test_gateway_paths.py` and `test_bulk_data.py`.
+
+### Stricter
+
+- The drill `sick-primary` lost one of its excuses, `ACopyOnAVeryNarrowLinkComesBack` must pass, and `test_a_stalled_hub_changes_no_publishers_order` no longer accepts a close.
+- The simulator checks updates of the routing, demands that every tail is dropped, and censors a round's messages along with the plain ones.
