@@ -6,9 +6,7 @@
 namespace quorate::gateway {
 namespace {
 
-constexpr std::chrono::nanoseconds kTimeToForward = 1500ns;
 constexpr std::chrono::nanoseconds kTimeToRefuse = 200ns;
-constexpr std::chrono::nanoseconds kTimePerByte = 1ns;
 constexpr std::size_t kTooLittleToQueue = 1 << 10;
 constexpr Duration kCostOfLightRequest = 100us;
 constexpr Duration kExemptFor = 2s;  // It outlasts a change of links.
@@ -107,11 +105,9 @@ bool Turns::refuse(Call& call, Slot slot) {
   return false;
 }
 
-void Turns::note_request(Client& client, std::size_t bytes, bool was_being_shed) {
-  spent_ += (std::exchange(refused_, false) ? kTimeToRefuse : kTimeToForward) + kTimePerByte * bytes;
-  if (was_being_shed) [[unlikely]]
-    client.claim->pass(client.position, client.transaction != nullptr,
-                       [&] { return client.socket->arrived(); });
+void Turns::note_request_in_stretch(Client& client) {
+  if (std::exchange(refused_, false)) spent_ -= kTimeToForward - kTimeToRefuse;
+  client.claim->pass(client.position, client.transaction != nullptr, [&] { return client.socket->arrived(); });
 }
 
 void Turns::wait_in(overload::Scheduler& queue, Client& client) {
@@ -222,7 +218,7 @@ void Turns::sweep(Load& load, Instant now) {
 
 // Shards' turns and the thread's alternate, so that neither kind starves the other. Clients that are set
 // aside have only refusals coming, so they get little time while others wait for a shard.
-Instant Turns::turn(Instant now) {
+Instant Turns::serve(Instant now) {
   if (std::exchange(excused_at_, loads_.last_excuse()) != loads_.last_excuse()) thread_.excuse(excused_at_);
   const bool was_idle = spent_in_round_ < overload::kTimePerTurn;
   for (Load& load : loads_.all()) {

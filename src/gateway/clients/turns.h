@@ -19,7 +19,11 @@ class Turns {
   }
   // False if the call has been refused or put off.
   bool admits(Call& call) { return (loads_.empty() && !call.client.is_being_shed()) || examine(call); }
-  void note_request(Client& client, std::size_t bytes, bool was_being_shed);
+  void note_request(Client& client, std::size_t bytes, bool was_being_shed) {
+    spent_ += kTimeToForward + kTimePerByte * bytes;
+    if (was_being_shed) [[unlikely]]
+      note_request_in_stretch(client);
+  }
   void end_reading(Client& client, std::size_t bytes_left, Instant now);
 
   void note_hang_up(Client& client, Instant now);
@@ -27,11 +31,20 @@ class Turns {
   bool consents_to_shedding(Client& client, ShardIndex shard, std::size_t requests, Instant now);
   static void leave(Client& client);
   // Returns when it is next due.
-  Instant turn(Instant now);
+  Instant turn(Instant now) {
+    if (!thread_.empty() || !loads_.empty()) return serve(now);
+    spent_in_round_ = 0ns;
+    return kNever;
+  }
 
  private:
   using Nanos = std::chrono::nanoseconds;
 
+  static constexpr Nanos kTimeToForward = 1500ns;
+  static constexpr Nanos kTimePerByte = 1ns;
+
+  Instant serve(Instant now);
+  void note_request_in_stretch(Client& client);
   bool examine(Call& call);
   bool is_refused(const Call& call, Slot slot) const;
   bool refuse(Call& call, Slot slot);

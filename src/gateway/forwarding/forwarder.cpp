@@ -118,7 +118,7 @@ void Forwarder::abandon(Origin& origin) {
 
 Instant Forwarder::turn(Instant now) {
   if (health_.is_behind_map()) follow_map(now);
-  loads_.turn(now);
+  if (!loads_.empty()) loads_.turn(now);
   if (now >= next_tending_) tend(now);
   paths_.replace_stalled_links();
   if (now >= room_.due()) room_.release(now, [&](Request& request) { sender_.advance(&request, now); });
