@@ -175,6 +175,8 @@ void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
 }
 
+void limit_window(int socket, int bytes) { set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
+
 void keep_alive(int socket, std::chrono::seconds after) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(after.count()));

@@ -73,6 +73,9 @@ void keep_alive(int socket, std::chrono::seconds after);
 // there was anything to send. Otherwise TCP tries ever more seldom, and is slow to see that a path is back.
 void give_up_after(int socket, std::chrono::seconds limit);
 
+// Limits how much the peer may send that is not read yet, until the kernel next enlarges the buffer. A
+// smaller buffer would instead drop packets that the peer was already allowed to send.
+void limit_window(int socket, int bytes);
 // Lets TCP send a lost packet again after a few milliseconds, in place of 200. Linux before 6.15 ignores it.
 void retransmit_soon(int socket);
 // Whether it is still connecting, or has had to send again and has had no acknowledgement for this long.

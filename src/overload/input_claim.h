@@ -53,10 +53,10 @@ class InputClaim : public Claim {
     if (position > shed_until_) shed_until_ = arrived();
     if (in_transaction) shed_until_ = std::max(shed_until_, position + 1);
   }
-  // True once, when its socket's buffer should be cut down to kNarrowSocket. The kernel would let that grow
-  // to hide seconds of requests, which must all be read before any fresh one.
-  bool take_narrowing(const Scheduler& scheduler) {
-    return pressure.overflows() && scheduler.size() >= kManyClients && !std::exchange(narrowed_, true);
+  // Whether its socket should take in no more than kNarrowSocket. The kernel would hide seconds of requests
+  // there, which must all be read before any fresh one.
+  bool must_narrow(const Scheduler& scheduler) const {
+    return pressure.backlog() > kReadAhead && scheduler.size() >= kManyClients;
   }
   std::uint64_t shed_until() const { return shed_until_; }
   bool sheds(std::uint64_t position) const { return position < shed_until_; }
@@ -67,7 +67,6 @@ class InputClaim : public Claim {
   static constexpr std::size_t kManyClients = 8;
   static constexpr std::uint64_t kPastGreetings = 1 << 10;
 
-  bool narrowed_ = false;
   std::uint64_t dated_until_ = 0;
   std::uint64_t shed_until_ = 0;
   bool deep_ = false;  // So much was refused that more old requests may wait on the client's machine.

@@ -20,6 +20,8 @@ constexpr Duration kHeavyFor = 3s;
 constexpr int kTimeForEachOfOldest = 32;
 constexpr int kClockRate = 4096;  // So that a short turn among many clients still moves UserQueue::clock.
 constexpr Duration kTendEvery = 10ms;
+// Loaders that pace themselves look like a flood, and a few of them often run side by side.
+constexpr std::size_t kNewCrowd = 16;
 constexpr std::size_t kCrowd = 4;
 // So many are more likely a flood than bulk loads. Served one after another, they catch up and show which.
 constexpr std::size_t kCrowdOfHidden = 12;
@@ -78,7 +80,10 @@ void Scheduler::leave(Claim& claim) {
 void Scheduler::put(Claim& claim, UserQueue& user, bool aside) {
   claim.user_ = &user;
   claim.lane_ = aside ? &user.aside : &user.in_turn;
-  claim.place_ = claim.lane_->emplace(aside ? claim.since : user.clock + claim.turn * kClockRate, &claim);
+  // Among clients with far shorter turns, a mere guess would make this one wait for many of their rounds.
+  const bool is_guess = !claim.unfinished && claim.turn <= kTimePerTurn;
+  const Duration turn = is_guess ? std::min(claim.turn, 2 * user.mean_turn) : claim.turn;
+  claim.place_ = claim.lane_->emplace(aside ? claim.since : user.clock + turn * kClockRate, &claim);
 }
 
 void Scheduler::move(Claim& claim, bool aside) {
@@ -142,6 +147,7 @@ void Scheduler::charge(Claim& claim, Duration took) {
   claim.spent_ += took;
   user.used += took;
   ++user.turns;
+  user.mean_turn += (took - user.mean_turn) / 16;
   user.owed_to_oldest =
       std::min(user.owed_to_oldest, 0us) + (user.serves_oldest ? -took * kTimeForEachOfOldest : took);
   user.clock += took * kClockRate / (std::ssize(user.in_turn) + 1);
@@ -216,7 +222,9 @@ void Scheduler::tend(Instant now) {
   });
   std::erase_if(users_, [](const auto& entry) { return entry.second.empty() && entry.second.turns == 0; });
   hidden_ = hidden;
-  crowded_tendings_ = pushing >= kCrowd ? std::min(crowded_tendings_ + 1, kTendingsOfCrowd) : 0;
+  crowded_tendings_ = pushing >= (now < crowded_until_ ? kCrowd : kNewCrowd)
+                          ? std::min(crowded_tendings_ + 1, kTendingsOfCrowd)
+                          : 0;
   if (crowded_tendings_ >= (now < crowded_until_ ? 1 : kTendingsOfCrowd)) note_crowd(now);
   judge_excuse(backlog, now);
 }

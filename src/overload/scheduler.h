@@ -71,6 +71,7 @@ struct UserQueue {
   Instant clock{};      // on this clock of what each has had.
   Claim::Lane aside;    // By Claim::since.
   Duration used{};
+  Duration mean_turn = kTimePerTurn;
   Duration owed_to_oldest{};
   bool serves_oldest = false;
   // Of its clients that hung up as they waited. The counts are halved every second.

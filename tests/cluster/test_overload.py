@@ -2,6 +2,7 @@
 
 import itertools
 import queue
+import socket
 import threading
 import time
 import urllib.request
@@ -41,7 +42,7 @@ def log_in(server, user):
 class Flood:
     """Each connection sends batch(key, number) at a steady pace, which is `load` times what the shard can run."""
 
-    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=8, load=2.0):
+    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=32, load=2.0):
         self.batch, self.period = batch, connections * 0.004 / load
         self.connections = {f"list{n}": log_in(server, "flood") for n in range(connections)}
         self.replies = {key: [] for key in self.connections}  # A list for each batch.
@@ -138,8 +139,8 @@ def test_only_the_flood_is_shed_and_status_names_its_shard_and_user(cluster, ser
     with Flood(server) as flood, ThreadPoolExecutor(4) as pool:
         flood.wait_for_shedding()
         others = [(light, "fares"), (light, "flood"), (closed_loop, "closed"), (bulk_load, "bulk")]
-        for task in [pool.submit(*other) for other in others]:
-            assert task.result() == list(range(1, 51))
+        for name, task in [(name, pool.submit(client, name)) for client, name in others]:
+            assert task.result() == list(range(1, 51)), name
         named = "shard 0 sheds requests of the user flood"
         wait_until(lambda: named in cluster.run("status", cluster.address, check=False).stdout, "status")
     with urllib.request.urlopen(f"http://{primary.address}/metrics") as page:
@@ -150,9 +151,9 @@ def test_only_the_flood_is_shed_and_status_names_its_shard_and_user(cluster, ser
     assert cluster.shard()["epoch"] == epoch and len(cluster.copies()) == 3
 
 
-def test_a_loader_that_outruns_the_shard_by_itself_is_only_slowed(server):
+def test_a_few_loaders_that_outrun_the_shard_are_only_slowed(server):
     outlast_the_first_election()
-    with Flood(server, connections=2) as loader:
+    with Flood(server, connections=12) as loader:
         time.sleep(1.5)
     assert loader.errors() == []
 
@@ -192,3 +193,15 @@ def test_a_client_that_turns_its_replies_off_amid_refusals_is_closed(cluster):
 
     with pytest.raises(ConnectionError), QuietFlood(cluster.primary(), batch) as flood:
         wait_until(lambda: any(task.done() for task in flood.tasks), "a connection to be closed", 20)
+
+
+def test_loaders_that_close_their_end_behind_a_batch_are_only_slowed(server):
+    def load(number):
+        time.sleep(number * 0.2)
+        with log_in(server, "flood") as client:
+            client.send(*(slow_push(f"list{number}", n) for n in range(100)))
+            client.socket.shutdown(socket.SHUT_WR)
+            return [client.read() for _ in range(100)]
+
+    with ThreadPoolExecutor(12) as pool:
+        assert all(replies == list(range(1, 101)) for replies in pool.map(load, range(12)))

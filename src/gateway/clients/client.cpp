@@ -15,7 +15,7 @@ std::size_t Client::on_input(std::string_view bytes) { return clients.read(*this
 void Client::on_end_of_input() {
   input_ended = true;
   clients.parts().forwarder.hurry(*this);
-  clients.turns().note_hang_up(*this, clients.parts().dialler.host.now());
+  clients.turns().note_hang_up(*this, socket->backlog_bytes(), clients.parts().dialler.host.now());
   clients.look_again(*this);
   // Its wait must end at once, or the node would hand the next element to a client that has gone.
   clients.parts().forwarder.unblock(*this);

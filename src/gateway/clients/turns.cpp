@@ -41,7 +41,7 @@ void Turns::begin_reading(Client& client, std::string_view input, Instant now) {
     return;
   Client::Claim& claim = *client.claim;
   claim.pressure.note_input({input, client.position + input.size(), client.request_bytes()}, now);
-  if (claim.take_narrowing(*claim.queue)) client.socket->limit_input_buffer(overload::kNarrowSocket);
+  if (claim.must_narrow(*claim.queue)) client.socket->limit_input_buffer(overload::kNarrowSocket);
 }
 
 bool Turns::examine(Call& call) {
@@ -95,7 +95,8 @@ bool Turns::refuse(Call& call, Slot slot) {
   refused_ = true;
   if (client.claim->refused_shard == kNoShard) {
     ++(client.claim->gave_up ? parts_.dialler.stats.abandoned : client.claim->refused_by_gateway);
-    call.fail("TRYAGAIN The gateway is overloaded");
+    call.fail(client.claim->gave_up ? text_of(resp::Reason::kOverloaded)
+                                    : "TRYAGAIN The gateway is overloaded");
   } else {
     const ShardIndex shard =
         slot == kNoSlot || call.cross_slot ? client.claim->refused_shard : parts_.map.owner(slot);
@@ -107,7 +108,8 @@ bool Turns::refuse(Call& call, Slot slot) {
 
 void Turns::note_request_in_stretch(Client& client) {
   if (std::exchange(refused_, false)) spent_ -= kTimeToForward - kTimeToRefuse;
-  client.claim->pass(client.position, client.transaction != nullptr, [&] { return client.socket->arrived(); });
+  client.claim->pass(client.position, client.transaction != nullptr,
+                     [&] { return client.socket->arrived(); });
 }
 
 void Turns::wait_in(overload::Scheduler& queue, Client& client) {
@@ -131,7 +133,7 @@ void Turns::end_reading(Client& client, std::size_t bytes_left, Instant now) {
   claim->note_backlog(client.position, client.position + bytes_left, now);
   if (in_turn_of_ != nullptr) return;
   join(*waits_in_, client, now);
-  if (client.ending.patient_until != kNever) note_hang_up(client, now);
+  if (client.ending.patient_until != kNever) note_hang_up(client, bytes_left, now);
 }
 
 // Only nodes of the third level say which users are exempt.
@@ -170,12 +172,14 @@ bool Turns::consents_to_shedding(Client& client, ShardIndex shard, std::size_t r
   return true;
 }
 
-// A client that leaves a shard which is far behind has given up, even if it is the only one.
-void Turns::note_hang_up(Client& client, Instant now) {
+// A client that leaves a shard which is far behind has given up, even if it is the only one. A loader
+// may close its end behind its batch and still read.
+void Turns::note_hang_up(Client& client, std::size_t bytes_left, Instant now) {
   if (client.wait != Client::Wait::kTurn) return;
   Client::Claim& claim = *client.claim;
   const auto is_far_behind = [&](const Load& load) {
-    return &load.queue == claim.queue && !claim.unfinished && load.is_far_behind(now);
+    return &load.queue == claim.queue && !claim.unfinished && claim.kind == overload::Claim::Kind::kClient &&
+           bytes_left <= kTooLittleToQueue && load.is_far_behind(now);
   };
   if (!claim.queue->note_hang_up(claim, now) && std::ranges::none_of(loads_.all(), is_far_behind)) return;
   leave(client);

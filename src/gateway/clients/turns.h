@@ -26,7 +26,7 @@ class Turns {
   }
   void end_reading(Client& client, std::size_t bytes_left, Instant now);
 
-  void note_hang_up(Client& client, Instant now);
+  void note_hang_up(Client& client, std::size_t bytes_left, Instant now);
   // As Origin::consents_to_shedding.
   bool consents_to_shedding(Client& client, ShardIndex shard, std::size_t requests, Instant now);
   static void leave(Client& client);

@@ -90,8 +90,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     consumed = client.extras().relay->pass_on(input);
   } else if (client.state == State::kQueued) {
     client.claim->pressure.note_input({input, client.taken_in()}, os::now());
-    if (client.claim->take_narrowing(scheduler_))
-      os::set_option(client.fd(), SOL_SOCKET, SO_RCVBUF, overload::kNarrowSocket);
+    if (client.claim->must_narrow(scheduler_)) os::limit_window(client.fd(), overload::kNarrowSocket);
   }
   if (client.ending()) consumed = input.size();
   // A congested client is still read, since many write a whole pipeline before they read any reply. So is a

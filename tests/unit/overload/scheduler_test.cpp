@@ -145,11 +145,11 @@ TEST(Scheduler, ClosedLoopsWaitAlikeAndAreNotRefused) {
 
 TEST(Scheduler, AFewOpenLoopsAndExemptOnesAreNotRefused) {
   ModelThread thread;
-  thread.add({.load = 1}, 3);
+  thread.add({.load = 0.3}, 12);
   thread.run(3s);
   EXPECT_EQ(thread.refused(), 0);
   const ModelClient& exempt = thread.add({.load = 1, .kind = Claim::Kind::kExempt});
-  thread.add({.load = 1}, 3);
+  thread.add({.load = 0.3}, 12);
   thread.run(3s);
   EXPECT_GT(thread.refused(), 0);
   EXPECT_EQ(exempt.refused, 0);
@@ -158,8 +158,8 @@ TEST(Scheduler, AFewOpenLoopsAndExemptOnesAreNotRefused) {
 TEST(Scheduler, TheBacklogOfAnOutageIsNotRefusedWhileItShrinks) {
   for (const bool excused : {true, false}) {
     ModelThread thread;
-    thread.add({.cost = 200us, .load = 0.8 / 8}, 4);
-    thread.add({.cost = 200us, .load = 0.8 / 64}, 32);
+    thread.add({.cost = 200us, .load = 0.4 / 20}, 20);
+    thread.add({.cost = 200us, .load = 0.4 / 100}, 100);
     thread.now += 1500ms;
     if (excused) thread.scheduler.excuse(thread.now);
     thread.run(10s);
@@ -173,6 +173,16 @@ TEST(Scheduler, AFloodIsNoLongerExcusedOnceItsBacklogGrows) {
   thread.scheduler.excuse(thread.now);
   thread.run(4s);
   EXPECT_GT(thread.run(1s), 0.9);
+}
+
+TEST(Scheduler, ANewClientWaitsOnlyAFewRoundsOfCheapOnes) {
+  ModelThread thread;
+  thread.add({.cost = 10us, .depth = 1}, 200);
+  thread.run(200ms);
+  const ModelClient& late = thread.add({.cost = 10us, .depth = 1});
+  thread.run(200ms);
+  EXPECT_GT(late.useful, 0us);
+  EXPECT_LT(late.longest_wait, 20ms);
 }
 
 TEST(Scheduler, ReadersPassWritersThatAreHeld) {
