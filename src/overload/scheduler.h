@@ -39,6 +39,7 @@ class Claim {
   bool is_waiting() const { return user_ != nullptr; }
   // It waits because of its own backlog.
   bool is_behind() const { return unfinished && heavy_; }
+  void forget_charges() { spent_ = 0us; }  // They were only guesses, and must not make it heavy.
   void note_heavy(Instant now) { heavy_ = true, heavy_at_ = now; }
 
   Kind kind = Kind::kClient;

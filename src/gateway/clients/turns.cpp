@@ -204,6 +204,7 @@ void Turns::serve_next(overload::Scheduler& queue, const Load* load, Instant now
   client.clients.go_on(client);
   in_turn_of_ = nullptr;
   queue.charge(claim, std::chrono::round<Duration>(load == nullptr ? spent_ : spent_at_shards_));
+  if (load != nullptr && !client.cost) claim.forget_charges();
   if (waits_in_ != nullptr && !client.closed) join(*waits_in_, client, now);
 }
 
