@@ -21,7 +21,7 @@ constexpr std::size_t kGapsToConvict = 6;
 constexpr Duration kOvertakenBy = 50ms;
 // Longer than a slice of the stream, since the noise of both ends adds up, and a hand-over costs more than a
 // drop.
-constexpr Duration kSteadySlice = 38ms;
+constexpr Duration kSteadySlice = 30ms;
 constexpr Duration kLately = 400ms;
 constexpr Duration kLongest = 1min;
 

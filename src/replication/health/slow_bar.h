@@ -27,6 +27,6 @@ struct SteadyTest {
 
   constexpr Duration bar(Duration other_base, Duration margin) const { return margin + factor * other_base; }
 };
-inline constexpr std::array<SteadyTest, 3> kSteadyTests{{{56, 4}, {128, 2}, {32, 2, true}}};
+inline constexpr std::array<SteadyTest, 4> kSteadyTests{{{72, 4}, {84, 3}, {128, 2}, {32, 2, true}}};
 
 }  // namespace quorate::replication
