@@ -29,3 +29,7 @@ The unit's `ExecReload` line is tested with a stand-in for systemd's socket, and
 No answer was wrong, and a replaced gateway with 8,570 clients ended within 2.6 s. The second load nearly fills the cores, and other work on the machine varied between the runs.
 A trace showed that short turns went first for seconds while a failover's backlog drained. In one second, 2,853 turns with a mean estimate of 44 µs waited under 50 ms, and 736 with 316 µs waited over 800 ms.
 [A better estimate](prototypes/turn-estimate.patch) lowered the median but not the timeouts, on cores that were overloaded by then.
+
+Five further pairs of runs alternated the two builds. With turns, two runs had timeouts. Without turns, none had any.
+A trial that caps a new client's estimate at twice the mean turn then had timeouts in four runs, three of which carried only 51,000 to 94,000 requests a second. Those four had no run of the other build beside them, so the
+cause may have been other work on the machine. Two later runs of that trial, in turn with the build without turns, had no timeout. So the question is open.
