@@ -204,4 +204,5 @@ def test_loaders_that_close_their_end_behind_a_batch_are_only_slowed(server):
             return [client.read() for _ in range(100)]
 
     with ThreadPoolExecutor(12) as pool:
-        assert all(replies == list(range(1, 101)) for replies in pool.map(load, range(12)))
+        for replies in pool.map(load, range(12)):
+            assert replies == list(range(1, 101))

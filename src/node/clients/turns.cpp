@@ -28,8 +28,10 @@ void Dispatcher::enqueue(Connection& client, const commands::Prepared* next) {
   Connection::Claim& claim = *client.claim;
   claim.writes = next != nullptr && writes(client, *next);
   claim.unfinished = &client == in_turn_;
-  if (!claim.unfinished && next != nullptr && executor_.is_bulky(*next))
-    claim.turn = std::max(claim.turn, kTurnForLargeValue);
+  if (claim.unfinished || next == nullptr) return;
+  // A request for a small value goes before those for large ones, whatever its client asked for earlier.
+  claim.turn = executor_.is_bulky(*next) ? std::max(claim.turn, kTurnForLargeValue)
+                                         : std::min(claim.turn, kTurnForLargeValue / 2);
 }
 
 bool Dispatcher::writes(const Connection& client, const commands::Prepared& request) {
