@@ -50,11 +50,14 @@ TEST(Brake, WorkOnASlowLinkGainsOnTheStream) {
   EXPECT_LE(outcome.longest_hold, 200ms);
 }
 
-TEST(Brake, NoWriteWaitsForLong) { EXPECT_LE(write_beside(2'000).longest_hold, Brake::kLongestHold); }
+// The next write passes in the tick that follows.
+TEST(Brake, NoWriteWaitsForLong) { EXPECT_EQ(write_beside(2'100).longest_hold + 1ms, Brake::kLongestHold); }
 
 // The one write that passes after each hold is already more than it handles.
 TEST(Brake, ItLetsGoOfWorkThatIsOutrunAllTheSame) {
-  EXPECT_GT(write_beside(2'000).written, 6'900 * kMegabyte);
+  const Outcome outcome = write_beside(2'100);
+  EXPECT_GT(outcome.written, 6'900 * kMegabyte);
+  EXPECT_LT(outcome.written, 7'100 * kMegabyte);
 }
 
 TEST(Brake, WorkThatHasStalledHoldsNoWrite) { EXPECT_EQ(write_beside(0).longest_hold, 0ms); }
