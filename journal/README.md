@@ -19,6 +19,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [sockets-of-a-killed-node](sockets-of-a-killed-node.md) | Leave the freeing of memory to a second process |
 | [a-primary-that-is-cut-off](a-primary-that-is-cut-off.md) | Have a primary that is cut off redirect its clients |
 | [hand-over-votes-first](hand-over-votes-first.md) | Collect the votes before the primary drains |
+| [routing-by-changes](routing-by-changes.md) | Send the data thread only what has changed |
+| [rounds-through-a-coordinator](rounds-through-a-coordinator.md) | Put many shards' ballots in a few rounds |
 
 ## Slow machines
 
@@ -27,6 +29,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [slow-is-the-new-dead](slow-is-the-new-dead.md) | Judge a copy against its peers |
 | [one-lost-packet](one-lost-packet.md) | Shorten TCP's wait before it sends again |
 | [joiners-that-stall](joiners-that-stall.md) | Replace a joiner that makes no progress |
+| [the-truce](the-truce.md) | Let lateness cause no more work |
+| [judging-health-from-one-table](judging-health-from-one-table.md) | Judge copies from one table of evidence |
 
 ## The cluster's state
 
@@ -41,6 +45,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [messages-that-grow](messages-that-grow.md) | Let messages and records gain fields |
 | [settings-for-the-whole-cluster](settings-for-the-whole-cluster.md) | Spread settings, users and secrets to every node |
 | [parts-of-the-agent](parts-of-the-agent.md) | Give each part of the agent only what it uses |
+| [zones](zones.md) | Spread copies and voters over zones first |
 
 ## Replication and the request's path
 
@@ -61,6 +66,11 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [tls-handshakes](tls-handshakes.md) | Acknowledge the end of a handshake at once |
 | [typed-refusals](typed-refusals.md) | Give refusals and commands types, and judge a request by a list of checks |
 | [calls-that-block-or-fail](calls-that-block-or-fail.md) | Keep calls that block or fail off the serving threads |
+| [loggers](loggers.md) | Let a joiner sync writes during its full copy |
+| [bulk-pacing](bulk-pacing.md) | Pace bulk data by the queue that it causes |
+| [overload](overload.md) | Share time among users, and shed open loops |
+| [io-threads](io-threads.md) | Let other threads make the system calls |
+| [connection-storms](connection-storms.md) | Shake hands on other threads, latest first |
 
 ## Storage and restarts
 
@@ -79,6 +89,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [sharing-a-machine](sharing-a-machine.md) | Assume little about a node's neighbours |
 | [folders-prove-themselves](folders-prove-themselves.md) | Trust a folder by its seal and its beats |
 | [ring-outlives-its-folder](ring-outlives-its-folder.md) | Encrypt the ring with a key in its folder |
+| [threaded-loading](threaded-loading.md) | Interleave slots, and load them on threads |
+| [absent-copies](absent-copies.md) | Keep the log for a copy that is away |
 
 ## Keys, memory and commands
 
@@ -107,6 +119,9 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [gateway](gateway.md) | Run a process beside the application that sends again |
 | [stored-replies](stored-replies.md) | Store each write's reply in its shard |
 | [gateway-forwarder](gateway-forwarder.md) | Split the forwarder, with one pure function that decides |
+| [watch-by-version](watch-by-version.md) | Watch keys on the shared link |
+| [gateway-take-over](gateway-take-over.md) | Pass a gateway's connections to its successor |
+| [gateway-pace](gateway-pace.md) | Gather the requests of a gateway's clients |
 
 ## Tools and operations
 
@@ -304,6 +319,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stalled gateway's closed consumer took a job](bug-pop-for-a-closed-consumer.md)
 - [`recover` made two sides that both took writes](bug-recover-makes-two-sides.md)
 - [One user's subscribers took all of a gateway's links](bug-subscribers-take-every-link.md)
+- [A full copy over unlike data nearly doubled a replica's memory](bug-full-copy-doubles-memory.md)
+- [A name's answer was trusted at any age](bug-stale-names.md)
 
 ## Prototypes
 
@@ -314,3 +331,11 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [firmer-brake](prototypes/firmer-brake.patch)
 - [give-up-old-files](prototypes/give-up-old-files.patch)
 - [seal-probe](prototypes/seal-probe.patch)
+- [fewer-wake-ups](prototypes/fewer-wake-ups.patch)
+- [io-thread-variants](prototypes/io-thread-variants.patch)
+- [log-first-timing-only](prototypes/log-first-timing-only.patch)
+- [no-probation-after-leaving](prototypes/no-probation-after-leaving.patch)
+- [overload-mean-cost](prototypes/overload-mean-cost.patch)
+- [parallel-load](prototypes/parallel-load.patch)
+- [round-switches](prototypes/round-switches.patch)
+- [turn-estimate](prototypes/turn-estimate.patch)
