@@ -310,6 +310,10 @@ bool Sender::meet(Obstacle obstacle, Request& request, Instant now, Instant retr
   if (shard_for(request) != shard) health.outage = {};  // Its next attempt goes elsewhere.
   Situation situation = situation_of(request, obstacle);
   situation.retry_at = retry_at;
+  // A loader may close its end behind its batch, and still read. Turns drops those who have given up.
+  if (obstacle == Obstacle::kBacklog && parts_.dialler.level >= kThirdProtocolLevel &&
+      !request.origin->ending.gone)
+    situation.patient_until = kNever;
   return carry_out(decide(situation, health, options_, now), request, now);
 }
 
