@@ -21,7 +21,7 @@ Hosts are pooled through the records' lists of slow nodes, which costs no messag
 ## Is any row worse?
 
 Any change reshuffles a seed's schedule, and with nine seeds about 40 rows look worse and about 70 better. Eight of the worse-looking rows ran again with 45 new seeds, and the others did not.
-Five were level or better. A replica with blocked TCP amid stalls had a worst case of 3.7 s against 1.7, and three healthy drops against none, each with a stalled healthy host in its trace or likely so. Rare stalls of hosts cost 376 copies against 347.
+Five were level or better. A replica with blocked TCP amid stalls had a worst case of 3.7 s against 1.7, and three healthy drops against none. Two of those were FAILs of a stalled host, and the third was not traced. Rare stalls of hosts cost 376 copies against 347.
 The peak's noise cost 23 against 13, of which 19 against 11 came from the unchanged rule for silence. So "no row is worse" is not shown.
 
 ## What failed on the way
@@ -37,13 +37,14 @@ The peak's noise cost 23 against 13, of which 19 against 11 came from the unchan
 ## The lossy primary
 
 A story's limit of 0.5 s was missed in 9 seeds of 600, with 200 ms to send a packet again. There were two causes. The examination began only once a stalled stream had counted two losses, though the primary's own echoes had shown them
-200 ms earlier. And lost echoes counted only as late groups. With both mended, 2 seeds of 1,200 missed it. In those two the conviction came so early that the loss did not yet count as proven, so the hand-over got 400 ms. That was mended too, and the sweep was not repeated.
+200 ms earlier. And lost echoes counted only as late groups. With both mended, 2 seeds of 1,200 missed it. In those two the conviction came so early that the loss did not yet count as proven, so the hand-over got 400 ms. That was mended too, and then none of 1,200 missed it. One of them still dropped a healthy replica.
 
 A lossy primary also blamed one replica, because the other link's losses were diluted by its clean packets from before. And its heir ended two probations when it needed one copy. Each has a unit test.
 
 ## What is left
 
 - In the sick drills, four at a time on three cores, 13 of 16 passed. In the other three, sound shards' writes often took 78 to 238 ms. A stutter was then found after 2.3 to 3.1 s, which is later than the drill allows, and one capped replica stayed for the 2.5 s of its watch.
+- In a full run of the tests, where sound shards stalled for 1 to 9 s, five sick drills failed. Sick nodes returned, and a disk with 50 ms syncs stayed. Those were not traced.
 - A shard's only replica with a very slow link still displaces its primary. Telling the two ends apart needs a test of TCP to a third node.
 - A rack that is cut off host by host still costs healthy copies: 29 in nine seeds, against 35.
 - With tiny buffers, six of the eleven open plans still fail under some timings. In the two that were traced, the sick node was out in 2.4 s, and the queue of writes took too long to drain.

@@ -32,7 +32,7 @@ Real nodes ran `bench/starve --shards 28 --racks 7 --hosts 3` on three cores of 
 - **The measure is the mean wait for a processor, from the kernel.** The prototype used the share of time spent waiting. By reasoning, that would hold a busy but prompt machine in a truce for good, and no sick copy would go at a peak.
   Lateness of timers alone cannot tell starvation from a stopped process.
 - **A starved primary still asks to be examined.** Otherwise one starved machine would stay the primary.
-- **The stretch of waits began as twice the bus thread's wait.** The false FAIL above came with that: one node was silent for over 600 ms while its watchers had not stretched at all. It is now four times, and counts the data thread too.
+- **The stretch of waits began as twice the bus thread's wait.** The false FAIL above came with that: one node was silent for over 600 ms while its watchers had not stretched at all. It is now four times, and counts the data thread too. Six further runs then had no FAIL and no eviction, and in three with no processor time, writes resumed after 23 to 35 ms. The machine was quieter for those.
 - **The budget is in equal shares.** A counter in shared memory would let one node use all of it, but containers on one host share no memory. Only echoes wait for the budget. Gossip's pulls count against it and are not held back.
 
 ## What is left
