@@ -62,3 +62,8 @@ These came with loggers, shedding, the coordinator and the work on large shards.
 
 - The drill `sick-primary` lost one of its excuses, `ACopyOnAVeryNarrowLinkComesBack` must pass, and `test_a_stalled_hub_changes_no_publishers_order` no longer accepts a close.
 - The simulator checks updates of the routing, demands that every tail is dropped, and censors a round's messages along with the plain ones.
+
+### From 5da3d9ab to ed07ca31
+
+- **Restored:** CI again runs the cluster tests under ThreadSanitizer with the default threads. `Brake.NoWriteWaitsForLong` again demands an exact hold, which is still the longer one.
+- **Looser:** the floods of `test_overload.py` have 32 connections in place of 8, and two tests of the scheduler have more clients too. A dozen loaders are now slowed and not shed, by design. So these tests no longer show that other clients are protected from a flood of 8 connections.
