@@ -121,6 +121,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [gateway-forwarder](gateway-forwarder.md) | Split the forwarder, with one pure function that decides |
 | [watch-by-version](watch-by-version.md) | Watch keys on the shared link |
 | [gateway-take-over](gateway-take-over.md) | Pass a gateway's connections to its successor |
+| [gateway-detours](gateway-detours.md) | Go around a blocked path through another node |
 | [gateway-pace](gateway-pace.md) | Gather the requests of a gateway's clients |
 
 ## Tools and operations
@@ -339,3 +340,4 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [parallel-load](prototypes/parallel-load.patch)
 - [round-switches](prototypes/round-switches.patch)
 - [turn-estimate](prototypes/turn-estimate.patch)
+- [tellers-story](prototypes/tellers-story.patch)

@@ -74,6 +74,15 @@ No finished run had a wrong answer, or failed or dropped a healthy node. The run
 One host's outage is its 300 and 180 ms of waiting, which were left alone. For the rest the machine is the limit. In the 120 ms after a kill its cores were 86% busy, and the dying processes took a tenth of them or more.
 The least work that a rack's loss needs is reasoned to be 0.2 processor seconds, so 2.7 is still over ten times that. Each bulletin wakes two threads of every node.
 
+Later, 01a45114 and 5da3d9ab ran alternately, three times each with two faults of each kind, and with the same client. No answer was wrong, and no healthy node was failed or dropped.
+
+| 540 nodes, ms | Before | After | Target |
+| --- | --- | --- | --- |
+| Rack killed | 196, 170, 253, 226, 142, 240 | 168, 132, 165, 118, 174, 114 | 140 |
+| Its return | 252 to 576 | 251 to 366 | |
+| Rack frozen | 264, 255, 253, 303, 264, 254 | 222, 220, 224, 222, 209, 222 | 200 |
+| Its return | 192 to 294 | 126 to 195 | |
+
 ## What deserves a trial on real machines
 
 All of these but the first are switches of [the prototype](prototypes/fewer-wake-ups.patch), and none has been rebuilt for today's code.
@@ -85,5 +94,6 @@ All of these but the first are switches of [the prototype](prototypes/fewer-wake
 
 ## Found and left
 
+- A voter reports on its teller's word. A model tester cut a primary from its replicas and from the 15 tellers of 60 voters, and it was declared FAIL. [Its story](prototypes/tellers-story.patch) shows that. Each voter must check for itself.
 - A seat that keeps refuting its FAIL through one remaining path keeps starting a renewal's wait again.
 - The sweep for expired keys reads all 16,384 slots in every primary. That was 2% of a cluster's work at rest.
