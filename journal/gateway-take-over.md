@@ -33,3 +33,8 @@ A trace showed that short turns went first for seconds while a failover's backlo
 Five further pairs of runs alternated the two builds. With turns, two runs had timeouts. Without turns, none had any.
 A trial that caps a new client's estimate at twice the mean turn then had timeouts in four runs, three of which carried only 51,000 to 94,000 requests a second. Those four had no run of the other build beside them, so the
 cause may have been other work on the machine. Two later runs of that trial, in turn with the build without turns, had no timeout. So the question is open.
+
+## A stop just after the new gateway serves
+
+An old gateway that got SIGTERM before it had read its successor's word closed its clients. By reading, that word can wait behind a large script. The old gateway now puts a stop off for 3 s from when it meets a successor.
+On two crowded cores, `test_a_client_keeps_all_that_it_has_set_up...` failed 10 of 109 runs before, and none of 164 afterwards.

@@ -115,6 +115,8 @@ class Server {
       std::vector<os::Fd> listeners = doors_.copies();
       successor_.emplace(loop_, std::move(socket), gateway_.clients());
       successor_->offer(std::move(listeners));
+      // It may be serving before its word of that arrives, behind the scripts that it shares.
+      may_stop_from_ = os::now() + kTimeToPassClients;
     } catch (const std::system_error& error) {
       os::log_warning("Cannot be replaced now: {}", error.what());
     }
