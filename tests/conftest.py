@@ -33,7 +33,8 @@ def pytest_runtest_makereport(item):
     report = forbid_skip((yield).get_result())
     item.failed = getattr(item, "failed", False) or report.failed
     if report.failed and "folder" in getattr(item, "funcargs", {}):
-        for log in sorted(item.funcargs["folder"].glob("*/node-*.log"))[:12]:
+        folder = item.funcargs["folder"]
+        for log in [*folder.glob("migrate.log"), *sorted(folder.glob("*/node-*.log"))[:12]]:
             report.sections.append((str(log), "\n".join(log.read_text(errors="replace").splitlines()[-15:])))
 
 

@@ -16,6 +16,8 @@ constexpr Duration kLongestBackoff = 250ms;
 constexpr Duration kKeepUnused = 60s;  // A profile with no client, and an idle private link.
 constexpr Duration kKeepUnwanted = 1s;
 constexpr Duration kWriteIsHeldAfter = 20ms;
+// A node that begins to slow its writes can take a quarter of a second over this many.
+constexpr std::size_t kMostBytesBeforeRead = 256 << 10;
 constexpr Duration kKeepBypass = 10s;
 constexpr std::size_t kPrivateShares = 16;
 constexpr std::size_t kSharesPastLimit = 4;
@@ -88,6 +90,10 @@ void DataLink::on_lost(std::string_view why, bool denied) {
   pool_.drop(*this, why);
 }
 
+bool NodeLinks::has_long_queue() const {
+  return shared != nullptr && shared->request_bytes > kMostBytesBeforeRead;
+}
+
 bool NodeLinks::uses_bypass(Instant now) const {
   return bypass != nullptr && bypass->greeted && now <= writes_held_at + kKeepBypass;
 }
@@ -127,16 +133,20 @@ DataLink* LinkPool::shared_link(Profile& profile, NodeLinks& links, Instant now)
 
 DataLink* LinkPool::quickest_link(Profile& profile, NodeLinks& links, bool plain_read, Instant now) {
   look_for_held_writes(profile, links, now);
-  if (!plain_read || !links.uses_bypass(now)) [[likely]]
-    return shared_link(profile, links, now);
-  QUORATE_PROBE("a read passes a gateway's held writes");
-  return links.bypass;
+  if (plain_read && links.uses_bypass(now)) [[unlikely]] {
+    QUORATE_PROBE("a read passes a gateway's held writes");
+    return links.bypass;
+  }
+  const bool bypass_is_sooner =
+      plain_read && links.bypass != nullptr && !links.backoff.failing() && links.has_long_queue();
+  return bypass_is_sooner ? nullptr : shared_link(profile, links, now);
 }
 
 void LinkPool::look_for_held_writes(Profile& profile, NodeLinks& links, Instant now) {
   if (links.shared == nullptr || links.shared->in_flight.empty()) return;
   const Request& oldest = *links.shared->in_flight.front();
-  if (now < oldest.last_send.at + kWriteIsHeldAfter || !oldest.goes_as_write()) return;
+  const bool held = now >= oldest.last_send.at + kWriteIsHeldAfter && oldest.goes_as_write();
+  if (!held && !links.has_long_queue()) return;
   links.writes_held_at = now;
   if (links.bypass == nullptr && links.backoff.allows(now)) links.bypass = &dial(profile, links, true);
 }

@@ -69,6 +69,7 @@ class DataLink final : public Link {
 
 // One profile's links to one node.
 struct NodeLinks {
+  bool has_long_queue() const;
   bool uses_bypass(Instant now) const;
   // These two cover both shared links.
   std::size_t shared_requests() const {
@@ -84,7 +85,7 @@ struct NodeLinks {
 
   Address node;
   DataLink* shared = nullptr;
-  DataLink* bypass = nullptr;  // A second shared one, for reads, while the node has lately held up writes.
+  DataLink* bypass = nullptr;  // A second shared one, for reads, while writes have lately queued up.
   Instant writes_held_at = Instant::min();
   std::vector<DataLink*> idle;  // Private ones that are ready.
   std::size_t dialling = 0;     // Private ones that are not.

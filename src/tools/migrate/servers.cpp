@@ -18,8 +18,14 @@ constexpr Duration kTimeToReplicate = 2s;
 
 }  // namespace
 
+bool Sightings::is_up(const ClusterNode& node) {
+  std::string& at_failure = last_pong_at_failure_[node.address];
+  if (node.failed) at_failure = node.last_pong;
+  return at_failure != node.last_pong;
+}
+
 void Servers::ask(const Address& address, Server& server) const try {
-  server = {std::move(server.client)};
+  server = {std::move(server.client), std::move(server.sightings)};
   if (!server.client) server.client.emplace(address, side_.access(), kInspectionTimeout);
   server.run = info(*server.client, "server")["run_id"];
   const Role role(*server.client);
@@ -27,14 +33,18 @@ void Servers::ask(const Address& address, Server& server) const try {
   if (!side_.clustered()) server.named = role.replicas;
   if (!side_.clustered() || !server.serves) return;
   for (const ClusterNode& node : nodes_of_cluster(*server.client)) {
-    if (node.self) server.serves = node.has_slots;
-    if (!node.self && !node.failed) server.named.push_back(node.address);
-    if (node.failed) side_.known().add({node.address});
+    if (node.self) {
+      server.serves = node.has_slots;
+    } else if (server.sightings.is_up(node)) {
+      server.named.push_back(node.address);
+    } else {
+      side_.known().add({node.address});
+    }
   }
 } catch (const client::Error& error) {
   // A connection that was idle may have been closed, as Sentinel does when it changes a server's role.
   const bool stale = server.client && server.run.empty();
-  server = {.trouble = error.what()};
+  server = {.sightings = std::move(server.sightings), .trouble = error.what()};
   if (stale) ask(address, server);
 }
 

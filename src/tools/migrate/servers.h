@@ -6,15 +6,26 @@
 
 namespace quorate::migrate {
 
+// One server's word on the other nodes of its cluster. It lists a dead node as connected whenever it is
+// dialling that node again, so a node that it has listed as failed is up only once that node has answered it.
+class Sightings {
+ public:
+  bool is_up(const ClusterNode& node);
+
+ private:
+  std::map<Address, std::string> last_pong_at_failure_;
+};
+
 class Servers {
  public:
   struct Server {
     std::optional<client::Client> client;  // None if it did not answer.
-    std::string trouble;                   // Why not.
-    std::string run;                       // One process may have several addresses.
-    bool serves = false;                   // As a primary that has slots, or that is in no cluster.
-    bool expected = false;                 // Another server says that it is up.
-    std::vector<Address> named;            // The servers that it says are up.
+    Sightings sightings;
+    std::string trouble;         // Why not.
+    std::string run;             // One process may have several addresses.
+    bool serves = false;         // As a primary that has slots, or that is in no cluster.
+    bool expected = false;       // Another server says that it is up.
+    std::vector<Address> named;  // The servers that it says are up.
   };
 
   explicit Servers(const Side& side) : side_(side) {}

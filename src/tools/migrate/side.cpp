@@ -56,7 +56,7 @@ std::vector<ClusterNode> nodes_of_cluster(client::Client& client) {
     for (const std::string_view word : std::span(words).subspan(kFirstSlotWord)) {
       if (word.starts_with('[')) moving = moving | parse_slots(word.substr(1, word.find('-') - 1));
     }
-    nodes.push_back({*address, self, failed, words.size() > kFirstSlotWord, moving});
+    nodes.push_back({*address, self, failed, words.size() > kFirstSlotWord, moving, words[5]});
   }
   return nodes;
 }

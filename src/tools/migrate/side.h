@@ -45,7 +45,8 @@ struct ClusterNode {
   bool self;
   bool failed;
   bool has_slots;
-  SlotSet moving;  // To it or from it.
+  SlotSet moving;         // To it or from it.
+  std::string last_pong;  // When it last answered the server that lists it.
 };
 std::vector<ClusterNode> nodes_of_cluster(client::Client& client);
 

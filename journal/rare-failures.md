@@ -1,0 +1,17 @@
+# Tests that failed once in hundreds of runs
+
+Each of these failed one full CI run, and did not fail again when it was simply repeated. Both were faults of the product, and both were found by reading the code for what could give the one figure that the failure left.
+
+## A read waited 1.53 s beside a slow backup
+
+In `test_a_slow_backup_ends_beside_heavy_writes_and_holds_up_no_read`, the *second* read took 1.53 s, and every later one under a millisecond. In 24 repeats no read took over 0.13 s.
+
+A gateway sent reads on a second link only once a write had been held for 20 ms. A read that came in those first 20 ms, or while the second link was being dialled, went behind up to 9.6 MB of writes, which the primary then took at 2.5 MB/s. Time was the wrong evidence, since the gateway knows the bytes at once. A read now avoids a shared link that has over 256 KiB in flight, and waits for the second link if that is being dialled. If dials are failing, it takes the shared link as before.
+
+A test with real nodes could not hold writes and still run reads for long enough: with its replicas paused, a primary holds both after 500 ms. So `link_pool_test.cpp` tests the choice itself, and failed without the rule.
+
+## A cut-over to Redis was called off after 37 ms
+
+`test_follows_load_through_a_failover_on_each_side` failed once, and then passed 274 times. The test had lost the tool's own reason; a failed test now prints the tool's log.
+
+The tool takes a dead server for an obstacle while another server lists it as connected. Redis and Valkey dial a dead node every 100 ms, and list it as connected during each try. Polling `CLUSTER NODES` after a kill showed that in 4 of 30,005 answers of Valkey, and in 28 of 41,061 of Redis. That fits the rate, the time and the step of the failure, though nothing proves that it was this run's cause. On a real network a dial lasts longer, so it would be commoner there. A node that a server has listed as failed now counts as up only once its time of the last pong has moved.
