@@ -12,7 +12,8 @@ from . import nodes, report, series, traffic, usage
 from .plan import Plan
 
 TARGETS = (
-    "all, rack=NAME[,...], host=NAME[,...], machines=COUNT, primaries=COUNT, or shard=NUMBER for its primary"
+    "all, zone=NAME[,...], rack=NAME[,...], host=NAME[,...], machines=COUNT, primaries=COUNT, "
+    "or shard=NUMBER for its primary"
 )
 
 
@@ -25,7 +26,7 @@ def parser() -> argparse.ArgumentParser:
             "hosts",
             Path,
             "hosts.txt",
-            "lines of HOST RACK for servers, HOST for load generators, or HOST observer",
+            "lines of HOST [ZONE/]RACK for servers, HOST for load generators, or HOST observer",
         ),
         ("me", str, socket.gethostname(), "this machine's name in that file, or 'all' to play every part"),
         ("nodes", int, "540", "nodes in all, dealt out over the servers"),
@@ -55,6 +56,11 @@ def parser() -> argparse.ArgumentParser:
     step("wait", "wait until every shard has all its copies").add_argument(
         "--timeout", type=float, default=300
     )
+
+    fill = step("fill", "add data that the load leaves alone to the shards that a double fault touches most")
+    fill.add_argument("fault", choices=series.DOUBLE_FAULTS, help="which must be the load's first")
+    fill.add_argument("--shards", type=int, default=1)
+    fill.add_argument("--gigabytes", type=float, default=17, help="for each of them")
 
     load = step("load", "run Tollgate's traffic to its end; it preloads before --at", timed=True)
     load.add_argument("--rate", type=float, default=2_000_000, help="in all; 0 for flat out")
@@ -112,6 +118,8 @@ def main() -> None:
         nodes.fault(plan, given.action, given.target, given.at, given.seconds)
     elif given.step == "usage":
         report.show_usage([usage.measure(plan, given.at, given.seconds)])
+    elif given.step == "fill":
+        sys.exit(traffic.fill(plan, series.double_victims(plan, given.fault), given.shards, given.gigabytes))
     elif given.step == "load":
         seed = int(given.at or time.time()) if given.seed is None else given.seed
         size = (given.rate, given.connections, given.keys, given.seconds)

@@ -47,7 +47,8 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
     for node in missing:
         bind = node.host if node.host.startswith("127.") else "0.0.0.0"
         given = {"dir": folder_of(plan, node), "port": node.port, "bind": bind, "announce": node.host}
-        given |= {"host": node.host, "rack": node.rack}
+        given |= {"host": node.host, "rack": node.rack.rpartition("/")[2]}
+        given |= {"zone": node.zone} if node.zone else {}
         command = node_command(given, (seed for seed in plan.seeds if seed != node.address))
         command += [f"--{setting}" for setting in settings]
         # Not a session each: Linux shares the CPU by session, which would starve a generator beside them.
@@ -104,7 +105,7 @@ def victims(plan: Plan, target: str, seed: float) -> list[Node]:
     kind, _, value = target.partition("=")
     if kind == "all":
         return plan.nodes
-    if kind in ("rack", "host"):
+    if kind in ("zone", "rack", "host"):
         return [node for node in plan.nodes if getattr(node, kind) in value.split(",")]
     if kind == "machines":
         hosts = random.Random(seed).sample(list(plan.servers), int(value))

@@ -16,7 +16,11 @@ from harness import quorate
 class Node:
     host: str
     port: int
-    rack: str
+    rack: str  # With its zone, if it has one: ZONE/RACK.
+
+    @property
+    def zone(self) -> str:
+        return self.rack.rpartition("/")[0]
 
     @property
     def address(self) -> str:

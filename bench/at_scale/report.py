@@ -6,7 +6,7 @@ import statistics
 from pathlib import Path
 from typing import Any
 
-from . import spans
+from . import spans, stalls
 
 
 def gather(folders: list[Path], kind: str) -> list[Any]:
@@ -130,6 +130,8 @@ def show(folders: list[Path], picture: Path | None, between: list[float]) -> Non
     for group in together(gather(folders, "usage"), gap=0.5):
         print(f"Usage for {group[0]['seconds']:g} s from {group[0]['at'] - origin:.1f} s")
         show_usage(group)
+    if stalled := gather(folders, "stalls"):
+        stalls.show(stalled)
     for log in sorted(file for folder in folders for file in folder.rglob("history-*.log")):
         print("History check:", *log.read_text().splitlines()[-1:])
     if picture:

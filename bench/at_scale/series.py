@@ -6,12 +6,13 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from . import nodes, traffic, usage
+from . import nodes, stalls, traffic, usage
 from .plan import Plan
 
 NOTICE = 3  # Seconds before a step in which to choose its victims.
 OUTAGE = 4  # Seconds until they come back.
 LONG_PAUSE = 20
+SECOND_FAULT_AFTER = 8
 CROWD = 15000  # Connections to a paused primary, and as many to its heir.
 CROWD_KEYS = 20000  # Few, since one shard must preload them all within seconds.
 EVENTS_EVERY = 30
@@ -24,6 +25,16 @@ def next_rack(plan: Plan, turn: int) -> str:
     return f"rack={racks[turn % len(racks)]}"
 
 
+def next_zone(plan: Plan, turn: int) -> str:
+    zones = sorted({node.zone for node in plan.nodes})
+    return f"zone={zones[turn % len(zones)]}"
+
+
+def host_outside(plan: Plan, target: str) -> str:
+    lost = {node.host for node in nodes.victims(plan, target, 0)}
+    return f"host={next(host for host in plan.servers if host not in lost)}"
+
+
 def next_shard(plan: Plan, turn: int) -> int:
     return (-1 - turn) % (len(plan.nodes) // 3)
 
@@ -32,6 +43,11 @@ def next_shard(plan: Plan, turn: int) -> int:
 FAULTS: dict[str, Callable[[Plan, int], tuple[str, str, float]]] = {
     "kill-rack": lambda plan, turn: ("kill", next_rack(plan, turn), OUTAGE),
     "pause-rack": lambda plan, turn: ("pause", next_rack(plan, turn), OUTAGE),
+    "kill-zone": lambda plan, turn: ("kill", next_zone(plan, turn), OUTAGE),
+    "pause-zone": lambda plan, turn: ("pause", next_zone(plan, turn), OUTAGE),
+    "pause-host": lambda plan, turn: ("pause", f"host={list(plan.servers)[turn]}", OUTAGE),
+    "kill-rack-then-host": lambda plan, turn: ("kill", next_rack(plan, turn), OUTAGE),
+    "kill-zone-then-host": lambda plan, turn: ("kill", next_zone(plan, turn), OUTAGE),
     "mark-rack": lambda plan, turn: ("mark", next_rack(plan, turn), 2 * OUTAGE),
     "mark-host": lambda plan, turn: ("mark", f"host={list(plan.servers)[turn]}", 2 * OUTAGE),
     "mark-all": lambda plan, _: ("mark", "all", 2 * OUTAGE),
@@ -41,6 +57,15 @@ FAULTS: dict[str, Callable[[Plan, int], tuple[str, str, float]]] = {
     "kill-primary": lambda plan, turn: ("kill", f"shard={next_shard(plan, turn)}", OUTAGE),
     "stale-clients": lambda plan, turn: ("pause", f"shard={next_shard(plan, turn)}", LONG_PAUSE),
 }
+DOUBLE_FAULTS = [name for name in FAULTS if name.endswith("-then-host")]
+
+
+def double_victims(plan: Plan, name: str) -> set[str]:
+    """Their addresses, if that fault comes first."""
+    first = FAULTS[name](plan, 0)[1]
+    return {
+        node.address for each in (first, host_outside(plan, first)) for node in nodes.victims(plan, each, 0)
+    }
 
 
 def parse(text: str) -> list[str]:
@@ -64,11 +89,15 @@ def crowd(plan: Plan, shard: int, start: float, end: float, name: str, options: 
     return traffic.run(plan, load)
 
 
-def steps_of(plan: Plan, name: str, turn: int, at: float) -> list[tuple[float, Step]]:
+def steps_of(plan: Plan, name: str, turn: int, at: float, every: float) -> list[tuple[float, Step]]:
     action, target, seconds = FAULTS[name](plan, turn)
     steps: list[tuple[float, Step]] = [(at, lambda: nodes.fault(plan, action, target, at, seconds))]
+    back = at + seconds
+    if name in DOUBLE_FAULTS:
+        second, back = at + SECOND_FAULT_AFTER, at + every * 2 / 3
+        steps.append((second, lambda: nodes.fault(plan, "kill", host_outside(plan, target), second, 0)))
     if action == "kill":
-        steps.append((at + seconds, lambda: nodes.start(plan, [], at + seconds)))
+        steps.append((back, lambda: nodes.start(plan, [], back)))
     if action == "mark" and plan.leads:
         steps.append((at, lambda: plan.record("fault", {"at": at + seconds, "what": "return"})))
     if name == "stale-clients":
@@ -91,7 +120,8 @@ def run(plan: Plan, load: traffic.Load, faults: list[str], every: float) -> int:
     whole = dataclasses.replace(load, seconds=load.seconds + every * len(faults))
     steps: list[tuple[float, Step]] = []
     for turn, name in enumerate(faults):
-        steps += steps_of(plan, name, turn, load.at + load.seconds + every * turn)
+        steps += steps_of(plan, name, turn, load.at + load.seconds + every * turn, every)
+    steps.append((load.at, lambda: stalls.measure(plan, load.at + whole.seconds)))
     if load.seconds >= 8:
         middle = load.at + load.seconds / 2 - 2
         steps.append((middle, lambda: usage.measure(plan, middle, 4)))

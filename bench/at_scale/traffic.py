@@ -14,6 +14,7 @@ from harness.process import Process
 from .plan import Plan, sleep_until
 
 CONNECTIONS_PER_PROCESS = 15000
+SLOTS_OF_A_SHARD = 91  # Of one among 180.
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,25 @@ def record_gateway(plan: Plan, port: int) -> None:
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
         figures = re.findall(r"^quorate_gateway_(\S+_total\S*) (\S+)$", page.read().decode(), re.MULTILINE)
     plan.record("gateway", {name: round(float(value)) for name, value in figures})
+
+
+def fill(plan: Plan, doomed: set[str], count: int, gigabytes: float) -> int:
+    """Fills the shards that have most copies at these addresses. Every generator writes a part of each."""
+    here = list(filter(plan.here, plan.generators))
+    if not here:
+        return 0
+    status = plan.status()
+    lost = {node["id"] for node in status["nodes"] if node["address"] in doomed}
+    shards = sorted(status["shards"], key=lambda shard: -len(lost.intersection(shard["in_sync"])))[:count]
+    options = [f"--gigabytes={gigabytes / len(plan.generators)}", "--confine", "--varied-values"]
+    options += ["--duration=0", "--no-read-back", "--threads=2", "--timeout=60"]
+    runs = []
+    for shard in shards * len(here):
+        first, last = shard["slots"][0]
+        slots = [f"--first-slot={first}", f"--last-slot={min(last, first + SLOTS_OF_A_SHARD - 1)}"]
+        runs.append(BenchRun([*plan.seeds, *options, *slots], plan.out / f"fill-{time.time_ns()}"))
+    print("filling the shards of slots", *(shard["slots"][0][0] for shard in shards))
+    return max(abs(each.wait_down(None)) for each in runs)
 
 
 def run(plan: Plan, load: Load) -> int:
