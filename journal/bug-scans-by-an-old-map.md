@@ -71,3 +71,22 @@ The test of the paused replica showed that in 4 runs of 20. The slots are now wo
 **What remains.** A flush by an old map leaves the keys of shards that the map lacks. A node that has restarted and joined another shard answers for that shard, and cannot tell that a client takes it for its earlier one.
 
 **Tests.** `tests/cluster/test_moved_scans.py`, and `test_clients_that_keep_their_first_map_list_every_key_after_reshardings` with six stock clients. The test of the paused replica failed without the primary's check, and the others failed on 0.2.1.
+
+## Across a restart
+
+A node that restarted and joined another shard still answered for that shard alone, so a scan by an older map missed keys in silence. It needs no resharding: two drains do it, and half of 1,500 keys were missing.
+
+**Fix.** From protocol level 3, a node notes in its file `slots` every slot that it has led, and those of its present shard. A replica notes them too, since it may be promoted and die before it hears of that. Later runs cover those slots.
+
+| Who asks | What it gets | Why |
+| --- | --- | --- |
+| `SCAN` | The earlier slots too | `SCAN` may repeat keys |
+| `KEYS` at a replica, without `READONLY` | The earlier slots too | No client with a current map asks that |
+| `KEYS` at a primary, or with `READONLY` | Not the earlier slots | A client with a current map sends the same bytes, and would get a whole shard twice, for good, in a cluster that was never resharded |
+| Either, at a spare | `CLUSTERDOWN`, as before | The error is clear |
+
+**Cost.** After a node has restarted and changed shards, a `SCAN` of all primaries lists its earlier shard twice if that node leads. To end that, delete the file while the node is stopped.
+
+**What remains.** The third row, and a new node with an empty folder at an old node's address.
+
+**Tests.** The two `test_a_node_that_restarts_and_...` in `tests/cluster/test_moved_scans.py`. Both missed keys without the fix.

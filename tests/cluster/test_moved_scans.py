@@ -67,6 +67,40 @@ def test_an_old_map_covers_every_key_also_after_a_restart_and_a_hand_over(make_c
     check()
 
 
+def replace(cluster, shard, node, spare):
+    cluster.run("drain", cluster.address, "--node", node.address)
+    wait_until(lambda: {node, spare} & set(cluster.copies(shard)) == {spare}, "the spare's turn", 90)
+    cluster.wait_healthy()
+
+
+def restart_and_move(cluster, mover, other):
+    """A node of shard 0 takes the place of one of shard 1."""
+    (spare,) = set(cluster.nodes) - set(cluster.copies(0) + cluster.copies(1))
+    replace(cluster, 0, mover, spare)
+    wait_until((mover.dir / "slots").exists, "the node to note its slots")
+    cluster.stop([mover])
+    mover.rack = cluster.primary(0).rack  # So it is the copy that its shard lets go.
+    cluster.start([mover])
+    wait_until(lambda: "this node holds no shard now" in mover.log(), "the node to be a spare", 90)
+    cluster.wait_healthy()
+    replace(cluster, 1, other, mover)
+
+
+def test_a_node_that_restarts_and_leads_another_shard_still_scans_its_old_slots(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=0, spares=1)
+    old_map = [cluster.primary(0), cluster.primary(1)]
+    restart_and_move(cluster, *old_map)
+    assert gather(old_map, scan) == KEYS
+    assert sorted(key for shard in (0, 1) for key in cluster.primary(shard).call("KEYS", "*")) == sorted(KEYS)
+
+
+def test_a_node_that_restarts_and_follows_another_shard_still_lists_its_old_slots(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=1, spares=1, racks=5)
+    old_map = [cluster.primary(0), cluster.primary(1)]
+    restart_and_move(cluster, old_map[0], cluster.replicas(1)[0])
+    assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
+
+
 def test_a_scan_goes_on_through_slots_that_leave_and_takes_its_options_along(make_cluster):
     cluster = filled(make_cluster, shards=1, replicas=0, spares=1)
     source = cluster.primary()

@@ -13,6 +13,7 @@ constexpr Duration kNewsTakes = 2s;
 void LostSlots::update(const replication::View& view, bool leading, Instant now) {
   if (!(slots_ - view.slots).empty()) in_every_map_at_ = now + kNewsTakes;
   slots_ = view.slots;
+  leading_ = leading;
   if (leading) led_ = led_ | view.slots;
   arriving_ = view.incoming && !(view.incoming->slots - view.slots).empty();
 }
@@ -22,6 +23,16 @@ SlotSet LostSlots::of_shard(const replication::View& view, const cluster::Routin
   const cluster::Routing::Shard* const shard = routing.shard(view.shard);
   const SlotSet viewed = view.incoming ? view.slots | view.incoming->slots : view.slots;
   return shard != nullptr ? viewed | shard->slots | shard->had : viewed;
+}
+
+// A node with no shard refuses what it does not cover. SCAN may repeat keys, but a restart must not make KEYS
+// do so for a client whose map is right.
+SlotSet LostSlots::covered(const Connection& client, const commands::Command& command,
+                           const replication::View* view, const cluster::Routing& routing) const {
+  if (view == nullptr) return led_;
+  const SlotSet slots = led_ | of_shard(*view, routing);
+  const bool map_is_old = !leading_ && !client.readonly;
+  return command.has(commands::kPaged) || map_is_old ? slots | inherited_ : slots;
 }
 
 // A gateway names the slots that it expects, and a scan's later pages have them in their cursor.

@@ -19,10 +19,14 @@ class LostSlots {
   void update(const replication::View& view, bool leading, Instant now);
   // The slots that some map may give to the view's shard.
   static SlotSet of_shard(const replication::View& view, const cluster::Routing& routing);
-  // Those, and the slots of any other shard that this node has led since it started. `view` may be null.
-  SlotSet covered(const replication::View* view, const cluster::Routing& routing) const {
-    return view != nullptr ? led_ | of_shard(*view, routing) : led_;
-  }
+  // What this client's SCAN or KEYS must list: those, and the slots of the other shards that this node has
+  // led. `view` may be null.
+  SlotSet covered(const Connection& client, const commands::Command& command, const replication::View* view,
+                  const cluster::Routing& routing) const;
+  // What the next run must inherit. A replica's slots count, since it may be promoted and die before it
+  // knows.
+  SlotSet legacy() const { return led_ | slots_; }
+  void inherit(SlotSet slots) { inherited_ = std::move(slots); }
   // Whether the request begins to cover only this shard's keys, for a client that may not know of the latest
   // loss.
   bool could_mislead(const Connection& client, const commands::Prepared& request) const;
@@ -30,6 +34,8 @@ class LostSlots {
  private:
   SlotSet slots_;
   SlotSet led_;
+  SlotSet inherited_;
+  bool leading_ = false;
   bool arriving_ = false;
   Instant in_every_map_at_{};
 };
