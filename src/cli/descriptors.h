@@ -1,5 +1,4 @@
-// Linux doubles a process's table of descriptors as it fills. With threads, each doubling waits for an RCU
-// grace period, tens of milliseconds, and would do so just as clients crowd onto a new primary.
+// Prepares the process's table of descriptors.
 #pragma once
 
 #include <fcntl.h>
@@ -10,7 +9,17 @@
 
 namespace quorate::cli {
 
-// Grows the table now, once. It takes eight bytes of the kernel's memory for each descriptor.
+// A standard stream that is closed would leave its number to the next file or socket, which would then get
+// the log.
+inline void open_standard_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(stream, F_GETFD) < 0) os::checked(::open("/dev/null", O_RDWR), "opening /dev/null");
+  }
+}
+
+// Linux doubles the table as it fills. With threads, each doubling waits for an RCU grace period, tens of
+// milliseconds, and would do so just as clients crowd onto a new primary. This grows the table now, once.
+// It takes eight bytes of the kernel's memory for each descriptor.
 inline void reserve_descriptors() {
   constexpr std::size_t kMax = 128 << 10;
   const int highest = static_cast<int>(std::min(os::raise_descriptor_limit(), kMax)) - 1;

@@ -8,6 +8,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cli/descriptors.h"
 #include "cli/version.h"
 #include "os/log.h"
 #include "os/socket.h"
@@ -132,6 +133,7 @@ int run(int argc, const char* const* argv) {
       "To try it: quorate up, and then quorate status 127.0.0.1:7000. Each subcommand has its own --help.");
 
   try {
+    open_standard_streams();
     app.parse(argc, argv);
     const absl::Cleanup flush = os::flush_log;
     if (!app.get_subcommands().empty()) return actions.at(app.get_subcommands().front())();

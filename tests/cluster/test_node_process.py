@@ -167,3 +167,13 @@ def test_idle_clients_are_closed_unless_they_wait(make_cluster):
 def test_a_port_with_no_room_for_its_bus_is_refused(folder):
     done = quorate("node", "--dir", folder / "node", "--port", 60000, check=False)
     assert done.returncode != 0 and "set bus-port" in done.stderr
+
+
+def test_closed_standard_streams_leave_their_numbers_to_no_file_or_socket(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.nodes[0], cluster.add_gateway(start=False)
+    node.kill()
+    for server in node, gateway:
+        server.wrapper = ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"]
+        server.start()
+        assert [os.readlink(f"/proc/{server.pid}/fd/{number}") for number in range(3)] == ["/dev/null"] * 3
