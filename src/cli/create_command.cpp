@@ -14,6 +14,9 @@ struct CreateOptions {
   unsigned shards = 0;
   unsigned replicas = 2;
   unsigned timeout_seconds = 60;
+  // It lets an installer repeat the command. It is off by default, since a person who names a node of another
+  // cluster should get an error (journal/kubernetes.md).
+  bool if_absent = false;
   client::AccessSettings access;
 };
 
@@ -23,6 +26,10 @@ int create(const CreateOptions& options) {
   std::vector<Address> nodes;
   for (const std::string& node : options.nodes) nodes.push_back(client::parse_address(node));
 
+  if (const auto member = options.if_absent ? tools::find_member(nodes, access, timeout) : std::nullopt) {
+    fmt::print("{} is already in a cluster, so nothing was changed.\n", member->text());
+    return 0;
+  }
   for (const std::string& warning :
        tools::create_cluster(nodes, options.shards, options.replicas, access, timeout)) {
     fmt::print("Warning: {}\n", warning);
@@ -43,6 +50,8 @@ Action define_create(Arguments& arguments) {
       .optional("--timeout", options->timeout_seconds,
                 "Seconds to wait for the nodes to start, and then for the slots to be served")
       .within(1, 86400);
+  arguments.flag("--if-absent", options->if_absent,
+                 "Succeed and change nothing if any of the nodes is in a cluster, even if others are away");
   declare_access(arguments, options->access);
   return [options] { return create(*options); };
 }

@@ -176,6 +176,24 @@ def test_create_takes_names_and_refuses_bad_lists(make_cluster):
     assert "already in a cluster" in quorate("create", first, second, third, check=False).stderr
 
 
+def test_create_if_absent_can_be_repeated_and_never_forms_a_second_cluster(make_cluster):
+    cluster = make_cluster(shards=1, start=False)
+    cluster.start()
+    emptied, away, member = cluster.nodes
+    command = ["create", "--if-absent", *(node.address for node in cluster.nodes)]
+    assert "every slot is served" in quorate(*command).stdout
+    assert "nothing was changed" in quorate(*command).stdout
+
+    cluster.kill()
+    emptied.wipe()
+    emptied.seeds = []
+    emptied.start()
+    assert quorate(*command, "--timeout", 1, check=False).returncode == 1
+    member.start()
+    assert "nothing was changed" in quorate(*command).stdout
+    assert emptied.admin("NODE")["cluster"] is None and not away.running
+
+
 def test_create_waits_for_a_first_node_that_is_slow_to_answer(make_cluster):
     cluster = make_cluster(shards=1, start=False)
     cluster.start()

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <mutex>
 
 #include "client/fan_out.h"
 #include "client/retry.h"
@@ -13,6 +14,7 @@ namespace quorate::tools {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
+constexpr Duration kGlanceTimeout = 2s;
 
 std::string key_in(SlotRange slots) {
   for (unsigned number = 0;; ++number) {
@@ -39,14 +41,44 @@ void await_listening(const Address& node, Instant deadline) {
   }
 }
 
+Json describe(const Address& node, const client::Access& access, Duration timeout = kCallTimeout) {
+  client::Client client(node, access, timeout);
+  return administer(client, "NODE");
+}
+
 }  // namespace
+
+std::optional<Address> find_member(const std::vector<Address>& nodes, const client::Access& access,
+                                   Duration timeout) {
+  std::vector<Address> silent = nodes;
+  std::optional<Address> member;
+  std::mutex mutex;
+  const Instant deadline = os::now() + timeout;
+  for (Instant next_report = os::now() + 1s;; std::this_thread::sleep_for(200ms)) {
+    const std::vector<Address> asked = std::exchange(silent, {});
+    std::string failure;
+    client::fan_out(asked.size(), [&](std::size_t index) {
+      try {
+        if (describe(asked[index], access, kGlanceTimeout).at("cluster").is_null()) return;
+        const std::lock_guard lock(mutex);
+        member = asked[index];
+      } catch (const client::Error& error) {
+        if (error.lasting) throw;
+        const std::lock_guard lock(mutex);
+        silent.push_back(asked[index]);
+        failure = error.what();
+      }
+    });
+    if (member || silent.empty()) return member;
+    if (os::now() >= deadline) throw client::ConnectionError(failure);
+    if (os::now() < next_report) continue;
+    fmt::print(stderr, "Waiting for {} of {} nodes: {}\n", silent.size(), nodes.size(), failure);
+    next_report = os::now() + 10s;
+  }
+}
 
 std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsigned shards, unsigned replicas,
                                         const client::Access& access, Duration timeout) {
-  const auto describe = [&](const Address& address) {
-    client::Client client(address, access, kCallTimeout);
-    return administer(client, "NODE");
-  };
   Json request{{"replicas", replicas}};
   if (shards != 0) request["shards"] = shards;
   std::map<std::string, Address> seen;
@@ -54,7 +86,7 @@ std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsig
   const Instant listening_by = os::now() + timeout;
   client::fan_out(nodes.size(), [&](std::size_t index) {
     await_listening(nodes[index], listening_by);
-    descriptions[index] = describe(nodes[index]);
+    descriptions[index] = describe(nodes[index], access);
   });
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const Address& address = nodes[index];
@@ -73,7 +105,7 @@ std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsig
   client::fan_out(nodes.size(), [&](std::size_t index) {
     const Address& address = nodes[index];
     client::retry_until(deadline, [&] {
-      if (describe(address).at("ready")) return;
+      if (describe(address, access).at("ready")) return;
       throw client::RefusedError(address.text() +
                                  " has not taken up its part. Do all nodes have the same cluster secret, "
                                  "and can they reach each other's bus ports by TCP and UDP?");

@@ -1,11 +1,17 @@
 // Forming a cluster from fresh nodes.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "client/client.h"
 
 namespace quorate::tools {
+
+// Returns a node that is in a cluster as soon as one says so, and nothing once every node has said that it is
+// in none. A silent node may hold a cluster's data, so silence for `timeout` throws.
+std::optional<Address> find_member(const std::vector<Address>& nodes, const client::Access& access,
+                                   Duration timeout);
 
 // Nodes beyond shards * (replicas + 1) become spares; zero shards means as many as the nodes can fill.
 // Returns the cluster's warnings about its placement, once every node has taken up its part.
