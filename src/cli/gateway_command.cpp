@@ -21,6 +21,8 @@ struct GatewayOptions {
   std::vector<std::string> join;
   std::uint16_t port = 6379;
   std::string bind = "127.0.0.1";
+  std::uint16_t http_port = 0;
+  std::string http_bind;
   std::string announce;
   std::string unix_socket;
   client::AccessSettings access;
@@ -76,6 +78,11 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   require(
       !settings.address || os::Endpoint::resolve(*settings.address).loopback() || !access.password.empty(),
       "a gateway that listens beyond loopback needs a cluster with a password: give --password-file");
+  require(options.http_port != 0 || options.http_bind.empty(), "--http-bind needs --http-port");
+  if (options.http_port != 0) {
+    require(options.http_port != options.port, "--http-port must differ from --port");
+    settings.http_address = {options.http_bind.empty() ? options.bind : options.http_bind, options.http_port};
+  }
   if (!options.announce.empty())
     settings.announce = Address::parse(options.announce).value_or(Address{options.announce, options.port});
   const net::TlsFiles& files = options.listen_tls;
@@ -101,6 +108,9 @@ Action define_gateway(Arguments& arguments) {
   arguments.optional("--port", options->port, "The port for clients, or 0 for none");
   arguments.optional("--bind", options->bind, "The address to listen on");
   arguments.optional("--unix-socket", options->unix_socket, "Also listen on a Unix socket at this path");
+  arguments.optional("--http-port", options->http_port,
+                     "A port for /live, /ready and /metrics in plain HTTP, or 0 for none");
+  arguments.optional("--http-bind", options->http_bind, "That port's address, if it differs from --bind");
   arguments.flag("--take-over", options->take_over,
                  "Replace the gateway that listens there, and take its clients");
   arguments.optional("--announce", options->announce,

@@ -1,8 +1,9 @@
-// The HTTP that is spoken on a client port: one request, and one response.
+// The HTTP that nodes and gateways speak: one request, and one response.
 #pragma once
 
 #include <http_parser.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -40,5 +41,7 @@ struct Response {
 
   std::string encoded(bool head) const;
 };
+
+using Respond = std::function<void(Response)>;
 
 }  // namespace quorate::net::http

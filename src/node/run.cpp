@@ -45,8 +45,11 @@ NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
   const auto bus = os::Endpoint::resolve(address.bus());
   link_listener = os::listen_tcp(bus);
   bus_socket = os::bind_udp(bus);
-  stand_in_listener = os::listen_tcp(
-      os::Endpoint::resolve({address.host, static_cast<std::uint16_t>(settings.stand_in_port)}));
+  const auto listen_on = [&](std::uint64_t port) {
+    return os::listen_tcp(os::Endpoint::resolve({address.host, static_cast<std::uint16_t>(port)}));
+  };
+  if (settings.http_port != 0) http_listener = listen_on(settings.http_port);
+  stand_in_listener = listen_on(settings.stand_in_port);
   os::keep_alive(stand_in_listener.get(), kClientKeepAlive);
 }
 

@@ -37,6 +37,7 @@ struct NodeResources {
   Folder folder;
   os::Fd client_listener;
   os::Fd stand_in_listener;
+  os::Fd http_listener;  // If `http-port` is set.
   os::Fd link_listener;
   os::Fd bus_socket;
 };
@@ -126,6 +127,8 @@ class Server {
   IoTuner io_tuner_{loop_.threads(), settings_, stats_};
   http::Site site_{
       {settings_, folder_, executor_, service_, shutdown_, links_, agent_, [this] { return figures(); }}};
+  net::HttpPort http_port_{loop_, site_.open_pages()};
+  std::optional<net::Listener> http_listener_;
   Checkup checkup_{health_, bus_, settings_.dir, in_folder_};
 
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.

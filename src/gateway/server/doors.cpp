@@ -25,6 +25,11 @@ os::Fd duplicate(const os::Fd& fd) {
   return os::Fd(os::checked(::fcntl(fd.get(), F_DUPFD_CLOEXEC, 0), "copying a listening socket"));
 }
 
+bool listens_at(const os::Fd& socket, const std::optional<Address>& address) {
+  return address &&
+         os::Endpoint::local_of(socket.get()).address() == os::Endpoint::resolve(*address).address();
+}
+
 }  // namespace
 
 // Containers may share a network and have different files at one path.
@@ -45,26 +50,32 @@ os::Fd Doors::meet_predecessor() const {
   return predecessor;
 }
 
-void Doors::open(std::vector<os::Fd> inherited, const Accept& on_client, const Accept& on_successor) {
+void Doors::open(std::vector<os::Fd> inherited, const Accept& on_client, const Accept& on_http,
+                 const Accept& on_successor) {
   for (os::Fd& socket : inherited) {
     if (&socket == inherited.data()) {
       meeting_place_ = std::move(socket);
-    } else if (os::Endpoint::local_of(socket.get()).family() != AF_UNIX) {
+    } else if (os::Endpoint::local_of(socket.get()).family() == AF_UNIX) {
+      if (os::unix_path_of(socket.get()) == settings_.unix_socket) unix_ = std::move(socket);
+    } else if (listens_at(socket, settings_.address)) {
       tcp_ = std::move(socket);
-    } else if (os::unix_path_of(socket.get()) == settings_.unix_socket) {
-      unix_ = std::move(socket);
+    } else if (listens_at(socket, settings_.http_address)) {
+      http_ = std::move(socket);
     }
   }
   if (settings_.address && !tcp_) {
     tcp_ = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
     os::keep_alive(tcp_.get(), kClientKeepAlive);
   }
+  if (settings_.http_address && !http_)
+    http_ = os::listen_tcp(os::Endpoint::resolve(*settings_.http_address));
   if (!settings_.unix_socket.empty() && !unix_) unix_ = os::listen_unix(settings_.unix_socket);
   for (const os::Fd* const socket : {&tcp_, &unix_}) {
     if (*socket)
       listeners_.emplace_back(loop_, duplicate(*socket), on_client,
                               socket == &tcp_ && settings_.tls_for_clients);
   }
+  if (http_) listeners_.emplace_back(loop_, duplicate(http_), on_http);
   if (!meeting_place_) meeting_place_ = os::listen_abstract(meeting_name());
   if (!meeting_place_)
     return os::log_warning("No gateway can take over from this one: @{} is in use", meeting_name());
@@ -75,7 +86,7 @@ void Doors::open(std::vector<os::Fd> inherited, const Accept& on_client, const A
 
 std::vector<os::Fd> Doors::copies() const {
   std::vector<os::Fd> sockets;
-  for (const os::Fd* const socket : {&meeting_place_, &tcp_, &unix_}) {
+  for (const os::Fd* const socket : {&meeting_place_, &tcp_, &unix_, &http_}) {
     if (*socket) sockets.push_back(duplicate(*socket));
   }
   return sockets;
@@ -85,7 +96,7 @@ void Doors::close(bool for_good) {
   if (unix_ && for_good) ::unlink(settings_.unix_socket.c_str());
   for (net::Listener& listener : listeners_) listener.admit_all();
   listeners_.clear();
-  for (os::Fd* const socket : {&meeting_place_, &tcp_, &unix_}) *socket = {};
+  for (os::Fd* const socket : {&meeting_place_, &tcp_, &unix_, &http_}) *socket = {};
 }
 
 Instant Doors::tick(Instant now) {

@@ -21,7 +21,8 @@ class Doors {
   // if that is another user's.
   os::Fd meet_predecessor() const;
   // `inherited` are a predecessor's copies(), or none. Throws std::runtime_error if it cannot listen.
-  void open(std::vector<os::Fd> inherited, const Accept& on_client, const Accept& on_successor);
+  void open(std::vector<os::Fd> inherited, const Accept& on_client, const Accept& on_http,
+            const Accept& on_successor);
   std::vector<os::Fd> copies() const;
   bool is_open() const { return !listeners_.empty(); }
   // With `for_good`, no other gateway has the sockets, and the Unix socket's file is removed.
@@ -38,6 +39,7 @@ class Doors {
   os::Fd meeting_place_;
   os::Fd tcp_;
   os::Fd unix_;
+  os::Fd http_;
   std::list<net::Listener> listeners_;
 };
 

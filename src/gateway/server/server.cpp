@@ -11,6 +11,7 @@
 #include "gateway/server/sockets.h"
 #include "gateway/server/succession.h"
 #include "net/errands.h"
+#include "net/http_port.h"
 #include "net/io_scaler.h"
 #include "os/clock.h"
 #include "os/log.h"
@@ -44,10 +45,7 @@ class Server {
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
-                 [this](std::string_view input) {
-                   return serve_http(input,
-                                     {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log});
-                 }),
+                 [this](std::string_view input) { return serve_http(input, site()); }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
     // that has gone would then stay blocked, and take an element.
@@ -70,6 +68,8 @@ class Server {
   }
 
  private:
+  Site site() { return {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log}; }
+
   // A gateway that cannot serve must not displace one that can.
   void meet_predecessor() {
     os::Fd socket = doors_.meet_predecessor();
@@ -94,7 +94,8 @@ class Server {
 
   void open() {
     doors_.open(predecessor_ ? predecessor_->take_listeners() : std::vector<os::Fd>(),
-                std::bind_front(&Server::accept, this), std::bind_front(&Server::meet_successor, this));
+                std::bind_front(&Server::accept, this), std::bind_front(&net::HttpPort::accept, &http_port_),
+                std::bind_front(&Server::meet_successor, this));
     service_manager_.notify(predecessor_ ? fmt::format("MAINPID={}\nREADY=1", ::getpid()) : "READY=1");
     if (predecessor_) predecessor_->report_serving();
     for (const std::string& where :
@@ -159,7 +160,7 @@ class Server {
     sockets_.slow_log.tick(now);
     if (!settings_.io_threads) due = std::min(due, scaler_.tick(now, spare_processors_));
     if (is_main_process()) due = std::min(due, service_manager_.tick(now));
-    return std::min({due, next_file_check_, doors_.tick(now), sockets_.tick(now)});
+    return std::min({due, next_file_check_, doors_.tick(now), http_port_.tick(now), sockets_.tick(now)});
   }
 
   Instant tend_successions() {
@@ -249,6 +250,9 @@ class Server {
   net::ReadWatch signals_;
   Sockets sockets_;
   Gateway gateway_;
+  net::HttpPort http_port_{loop_,
+                           {[this](const net::http::Respond& respond) { respond(report_readiness(site())); },
+                            [this] { return report_metrics(site()); }}};
   Doors doors_{loop_, settings_};
   std::optional<Succession> predecessor_;
   std::optional<Succession> successor_;

@@ -60,14 +60,22 @@ net::http::Response route(const net::http::Request& request, const Site& site) {
   if (request.status == net::http::Request::Status::kMalformed)
     return {HTTP_STATUS_BAD_REQUEST, "The request is malformed, or too long\n"};
   if (request.path == "/live") return {HTTP_STATUS_OK, "live\n"};
-  if (request.path == "/ready" && site.gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
-  if (request.path == "/ready") return {HTTP_STATUS_SERVICE_UNAVAILABLE, "not in touch with the cluster\n"};
+  if (request.path == "/ready") return report_readiness(site);
   if (request.path == "/slow") return {HTTP_STATUS_OK, site.slow_log.text()};
-  if (request.path == "/metrics") return {HTTP_STATUS_OK, metrics(site), "text/plain; version=0.0.4"};
+  if (request.path == "/metrics") return report_metrics(site);
   return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /slow, /live or /ready\n"};
 }
 
 }  // namespace
+
+net::http::Response report_readiness(const Site& site) {
+  if (site.gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
+  return {HTTP_STATUS_SERVICE_UNAVAILABLE, "not in touch with the cluster\n"};
+}
+
+net::http::Response report_metrics(const Site& site) {
+  return {HTTP_STATUS_OK, metrics(site), "text/plain; version=0.0.4"};
+}
 
 std::optional<std::string> serve_http(std::string_view input, const Site& site) {
   const auto request = net::http::Request::parse(input);

@@ -6,6 +6,7 @@
 
 #include "gateway/gateway.h"
 #include "gateway/server/slow_log.h"
+#include "net/http.h"
 
 namespace quorate::gateway {
 
@@ -16,6 +17,9 @@ struct Site {
   unsigned io_threads;
   const SlowLog& slow_log;
 };
+
+net::http::Response report_readiness(const Site& site);
+net::http::Response report_metrics(const Site& site);
 
 // The whole response, or nothing if the request is incomplete.
 std::optional<std::string> serve_http(std::string_view input, const Site& site);

@@ -64,6 +64,10 @@ std::size_t Site::serve(Connection& client, std::string_view input) {
   return input.size();
 }
 
+net::HttpPort::Pages Site::open_pages() {
+  return {std::bind_front(&Site::report_readiness, this), std::bind_front(&Site::report_metrics, this)};
+}
+
 void Site::route(const Request& request, const Respond& respond) {
   if (request.status == Request::Status::kMalformed) {
     return respond({HTTP_STATUS_BAD_REQUEST,
@@ -77,8 +81,7 @@ void Site::route(const Request& request, const Respond& respond) {
                            ? deny(request, {"info"})
                            : deny(request, {"quorate", path == "/events" ? "events" : "status"});
   if (refusal) return respond(*refusal);
-  if (path == "/metrics")
-    return respond({HTTP_STATUS_OK, metrics(parts_.figures()), "text/plain; version=0.0.4"});
+  if (path == "/metrics") return respond(report_metrics());
   if (path == "/events") return fetch_events(request, respond);
   if (path == "/status") {
     return parts_.agent.ask("STATUS", "",
@@ -106,6 +109,10 @@ std::optional<Response> Site::deny(const Request& request,
   }
   const auto denial = parts.users.denial(*user, *parts.table.find(command), command);
   return denial ? std::optional(Response{HTTP_STATUS_FORBIDDEN, *denial + '\n'}) : std::nullopt;
+}
+
+Response Site::report_metrics() const {
+  return {HTTP_STATUS_OK, metrics(parts_.figures()), "text/plain; version=0.0.4"};
 }
 
 void Site::report_readiness(const Respond& respond) {

@@ -2,7 +2,7 @@
 // changes anything. A connection carries one request.
 #pragma once
 
-#include "net/http.h"
+#include "net/http_port.h"
 #include "node/clients/connection.h"
 #include "node/figures.h"
 #include "node/http/peer_events.h"
@@ -11,6 +11,7 @@
 namespace quorate::node::http {
 
 using net::http::Request;
+using net::http::Respond;
 using net::http::Response;
 
 class Site {
@@ -30,13 +31,14 @@ class Site {
 
   // For input that is_request() accepts. Returns how much it consumed: nothing until the request is whole.
   std::size_t serve(Connection& client, std::string_view input);
+  // The part of the site that `http-port` serves.
+  net::HttpPort::Pages open_pages();
 
  private:
-  using Respond = std::function<void(Response)>;
-
   void route(const Request& request, const Respond& respond);
   // The refusal, unless the request's user may run this command.
   std::optional<Response> deny(const Request& request, std::initializer_list<std::string_view> command) const;
+  Response report_metrics() const;
   void report_readiness(const Respond& respond);
   void fetch_events(const Request& request, const Respond& respond);
 

@@ -93,6 +93,10 @@ void check_addresses(const Settings& settings) {
           fmt::format("announce-bus must be a host, a port or host:port, not '{}'", settings.announce_bus));
   require(has_bus(settings.bound()), "a port above 55535 has no bus 10000 higher; set bus-port");
   require(settings.bus_port != settings.port, "bus-port must differ from port");
+  for (const std::uint64_t taken :
+       {settings.port, settings.stand_in_port, std::uint64_t{settings.bound().bus().port}})
+    require(settings.http_port == 0 || settings.http_port != taken,
+            "http-port must differ from the node's other ports");
   require(has_bus(announced), "an announced port above 55535 has no bus 10000 higher; set announce-bus");
   for (const Address& seed : settings.join)
     require(has_bus(seed), fmt::format("join: {0} has no bus 10000 higher; write {0}@BUS-PORT", seed.text()));

@@ -28,6 +28,9 @@ struct Settings {
   std::string announce;
   std::uint64_t bus_port = 0;
   std::uint64_t stand_in_port = 0;  // Once the node runs, the port that it got.
+  // It lets in probes and scrapers that have no certificate. It is off by default, since it shows the metrics
+  // to anyone who can reach it. Set it under an orchestrator (journal/kubernetes.md).
+  std::uint64_t http_port = 0;
   std::string announce_bus;
   std::string zone;
   // It spares clients in that zone a trip between zones. It is off by default, since it doubles the voters

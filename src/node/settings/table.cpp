@@ -36,6 +36,9 @@ constexpr Setting kSettings[] = {
     {"stand-in-port", Count{&S::stand_in_port, 0, 65535}, "0",
      "A second port for clients, which they are given for the slots of a shard that is down. 0 for any free "
      "one. Set it if a firewall or a container lets only chosen ports through."},
+    {"http-port", Count{&S::http_port, 0, 65535}, "0",
+     "A port that answers `/live`, `/ready` and `/metrics` in plain HTTP, with no login or certificate. 0 "
+     "for none."},
     {"bind", Text{&S::bind}, "127.0.0.1",
      "The address to listen on. Any but loopback needs a cluster secret and a password."},
     {"announce", Text{&S::announce}, "",
