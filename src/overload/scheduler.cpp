@@ -18,6 +18,10 @@ constexpr Duration kHeavyFor = 3s;
 // Refusing a cheap request costs a good part of running it, so those who are furthest behind get only this
 // share of the time while others can use it. Their input stays unread.
 constexpr int kTimeForEachOfOldest = 32;
+// The length of a turn is a guess, and there may be no end of short ones. So they get only a share of the
+// time.
+constexpr int kTimeForEachOfOvertaking = 3;
+constexpr Duration kLongestOvertaking = 10ms;
 constexpr int kClockRate = 4096;  // So that a short turn among many clients still moves UserQueue::clock.
 constexpr Duration kTendEvery = 10ms;
 // Loaders that pace themselves look like a flood, and a few of them often run side by side.
@@ -71,8 +75,9 @@ Instant Scheduler::oldest_request() const {
 }
 
 void Scheduler::leave(Claim& claim) {
-  if (std::exchange(claim.user_, nullptr) == nullptr) return;
-  claim.lane_->erase(claim.place_);
+  if (!claim.is_waiting()) return;
+  take_out(claim);
+  claim.user_ = nullptr;
   --waiting_;
   writers_ -= claim.writes ? 1 : 0;
 }
@@ -80,14 +85,17 @@ void Scheduler::leave(Claim& claim) {
 void Scheduler::put(Claim& claim, UserQueue& user, bool aside) {
   claim.user_ = &user;
   claim.lane_ = aside ? &user.aside : &user.in_turn;
-  // Among clients with far shorter turns, a mere guess would make this one wait for many of their rounds.
-  const bool is_guess = !claim.unfinished && claim.turn <= kTimePerTurn;
-  const Duration turn = is_guess ? std::min(claim.turn, 2 * user.mean_turn) : claim.turn;
-  claim.place_ = claim.lane_->emplace(aside ? claim.since : user.clock + turn * kClockRate, &claim);
+  claim.place_ = claim.lane_->emplace(aside ? claim.since : user.clock + claim.turn * kClockRate, &claim);
+  if (!aside) claim.place_in_line_ = user.line.insert(user.line.end(), &claim);
+}
+
+void Scheduler::take_out(Claim& claim) {
+  claim.lane_->erase(claim.place_);
+  if (claim.lane_ == &claim.user_->in_turn) claim.user_->line.erase(claim.place_in_line_);
 }
 
 void Scheduler::move(Claim& claim, bool aside) {
-  claim.lane_->erase(claim.place_);
+  take_out(claim);
   put(claim, *claim.user_, aside);
 }
 
@@ -104,20 +112,27 @@ bool Scheduler::belongs_aside(const Claim& claim, const UserQueue& user, Instant
 Claim* Scheduler::choose_among(UserQueue& user, Instant now) {
   while (!user.in_turn.empty() && belongs_aside(*user.in_turn.begin()->second, user, now))
     move(*user.in_turn.begin()->second, true);
-  const auto first_of = [&](auto&& lane) -> Claim* {
-    for (const auto& [order, claim] : lane) {
+  while (!user.line.empty() && belongs_aside(*user.line.front(), user, now)) move(*user.line.front(), true);
+  const auto first_of = [&](auto&& claims) -> Claim* {
+    for (Claim* const claim : claims) {
       if (!writes_held_ || !claim->writes) return claim;
     }
     return nullptr;
   };
   // A suspect gets no turn until it has shown what it is.
-  const auto is_judged = [&](const auto& entry) {
-    return must_shed(*entry.second, now) || !entry.second->pressure_.is_suspect(now);
+  const auto is_judged = [&](const Claim* claim) {
+    return must_shed(*claim, now) || !claim->pressure_.is_suspect(now);
   };
-  Claim* claim = user.owed_to_oldest > 0us ? first_of(user.aside | std::views::filter(is_judged)) : nullptr;
-  user.serves_oldest = claim != nullptr;
-  if (claim == nullptr) claim = first_of(user.in_turn);
-  return claim != nullptr ? claim : first_of(user.aside | std::views::reverse);
+  const auto aside = std::views::values(user.aside);
+  Claim* const oldest = user.owed_to_oldest > 0us ? first_of(aside | std::views::filter(is_judged)) : nullptr;
+  user.serves_oldest = oldest != nullptr;
+  user.overtakes = false;
+  if (oldest != nullptr) return oldest;
+  Claim* const first = first_of(user.line);
+  if (first == nullptr) return first_of(aside | std::views::reverse);
+  Claim* const shortest = first_of(std::views::values(user.in_turn));
+  user.overtakes = user.left_for_overtaking > 0us && 2 * shortest->turn < first->turn;
+  return user.overtakes ? shortest : first;
 }
 
 Claim& Scheduler::next(Instant now) {
@@ -147,9 +162,11 @@ void Scheduler::charge(Claim& claim, Duration took) {
   claim.spent_ += took;
   user.used += took;
   ++user.turns;
-  user.mean_turn += (took - user.mean_turn) / 16;
   user.owed_to_oldest =
       std::min(user.owed_to_oldest, 0us) + (user.serves_oldest ? -took * kTimeForEachOfOldest : took);
+  user.left_for_overtaking =
+      std::min(user.left_for_overtaking + (user.overtakes ? -took : took / kTimeForEachOfOvertaking),
+               kLongestOvertaking);
   user.clock += took * kClockRate / (std::ssize(user.in_turn) + 1);
   // Turns may be longer than expected, and a much shorter one must still get ahead of them.
   if (!user.in_turn.empty())

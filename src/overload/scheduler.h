@@ -2,11 +2,13 @@
 // something is a node's thread, a gateway's thread, or a gateway's link to a shard. It reads no clock.
 // docs/dev/design-overload.md has the reasons.
 //
-// Users get equal time. A user's clients get equal time too, and those with short turns go first. A client
-// that has fallen behind and goes on sending is *set aside*: it gets the time that the others leave, so that
-// they are served whole and in time, and only a small share besides.
+// Users get equal time. A user's clients go in the order in which they came, but much shorter turns go
+// first for up to a quarter of the time. A client that has fallen behind and goes on sending is *set aside*:
+// it gets the time that the others leave, so that they are served whole and in time, and only a small share
+// besides.
 #pragma once
 
+#include <list>
 #include <map>
 #include <string>
 #include <vector>
@@ -62,19 +64,22 @@ class Claim {
   UserQueue* user_ = nullptr;
   Lane* lane_ = nullptr;
   Lane::iterator place_;
+  std::list<Claim*>::iterator place_in_line_;  // Unless it is set aside.
 };
 
 // The Scheduler's record of one user.
 struct UserQueue {
   bool empty() const { return in_turn.empty() && aside.empty(); }
 
-  Claim::Lane in_turn;  // By when their next turns would end if all ran side by side,
-  Instant clock{};      // on this clock of what each has had.
-  Claim::Lane aside;    // By Claim::since.
+  std::list<Claim*> line;  // Those that are not set aside, as they came.
+  Claim::Lane in_turn;     // The same, by when their next turns would end if all ran side by side,
+  Instant clock{};         // on this clock of what each has had.
+  Claim::Lane aside;       // By Claim::since.
   Duration used{};
-  Duration mean_turn = kTimePerTurn;
   Duration owed_to_oldest{};
+  Duration left_for_overtaking{};
   bool serves_oldest = false;
+  bool overtakes = false;
   // Of its clients that hung up as they waited. The counts are halved every second.
   std::int64_t turns = 0;
   std::int64_t gave_up = 0;
@@ -124,6 +129,7 @@ class Scheduler {
   void for_each_claim(const auto& visit) const;
   Claim* choose_among(UserQueue& user, Instant now);
   static void put(Claim& claim, UserQueue& user, bool aside);
+  static void take_out(Claim& claim);
   static void move(Claim& claim, bool aside);
   void judge_excuse(std::size_t backlog, Instant now);
 

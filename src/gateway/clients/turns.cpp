@@ -229,8 +229,10 @@ Instant Turns::serve(Instant now) {
   for (Load& load : loads_.all()) {
     if (!load.over && !load.queue.empty() && now >= load.next_sweep) sweep(load, now);
   }
+  // Those who wait get at least as much time as those who had too little to wait.
+  const Nanos round = std::max<Nanos>(overload::kTimePerRound, spent_in_round_);
   bool served = true;
-  for (spent_in_round_ = 0ns; spent_in_round_ < overload::kTimePerRound && std::exchange(served, false);) {
+  for (spent_in_round_ = 0ns; spent_in_round_ < round && std::exchange(served, false);) {
     bool any_waits = false;
     for (Load& load : loads_.all()) {
       load.queue.hold_writes(!load.has_room());

@@ -185,6 +185,17 @@ TEST(Scheduler, ANewClientWaitsOnlyAFewRoundsOfCheapOnes) {
   EXPECT_LT(late.longest_wait, 20ms);
 }
 
+TEST(Scheduler, AWrongGuessAtItsTurnCostsAClientLittleMoreThanOneRound) {
+  ModelThread thread;
+  ModelClient& misjudged = thread.add({.cost = 40us, .depth = 1}, 1000);
+  thread.run(2s);
+  thread.scheduler.leave(misjudged);
+  misjudged.turn = 2 * kTimePerTurn;
+  thread.scheduler.join(misjudged, "flood", thread.now);
+  thread.run(1500ms);
+  for (const ModelClient& client : thread.clients) ASSERT_LT(client.longest_wait, 100ms);
+}
+
 TEST(Scheduler, ReadersPassWritersThatAreHeld) {
   ModelThread thread;
   ModelClient& writer = thread.add({.depth = 1});
