@@ -20,7 +20,9 @@ def test_the_slow_log_tells_a_slow_node_from_a_missing_one(make_cluster):
             read = gateway.metric("commands_total")
             client.send((command, "secret"))
             wait_until(lambda: gateway.metric("commands_total") > read, "the request")  # noqa: B023
-            time.sleep(0.5)
+            for _ in range(5):  # A gateway's clock leaves out its own stalls, so it must run meanwhile.
+                time.sleep(0.1)
+                assert gateway.http("/live").endswith("live\n")
             mend()
             assert client.read() in (1, 2)
         (paused,), (missing,) = entries("incr"), entries("decr")

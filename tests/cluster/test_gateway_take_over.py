@@ -25,7 +25,8 @@ def cluster(make_cluster):
 def test_replacements_under_a_checked_load_cost_no_error(cluster, folder, io, threads):
     gateway = cluster.add_gateway(io=io, io_threads=threads, take_over=True)  # With none to take over from.
     workload = "get=30,set=20,incr=10,multi=10,evalsha=15,watch=15"
-    with contextlib.closing(Bench([gateway.address], folder, workload=workload, pipeline=4)) as load:
+    # A closed loop always has requests under way, and unlike a fixed rate it cannot outrun a slow machine.
+    with contextlib.closing(Bench([gateway.address], folder, workload=workload, pipeline=4, rate=0)) as load:
         load.wait_running()
         for _ in range(5):
             old, gateway = gateway, gateway.start_successor(cluster)
@@ -76,14 +77,15 @@ def test_a_client_keeps_all_that_it_has_set_up_though_the_old_gateway_is_stopped
 
 
 def test_clients_that_cannot_move_yet_are_served_by_the_old_gateway(cluster):
-    old = cluster.add_gateway()
+    # With a tag, both gateways use one shard. PUBLISH waits only briefly for another shard's count.
+    old, channel = cluster.add_gateway(), cluster.key(0, "news")
     with old.connect() as popper, old.connect() as watcher, old.connect() as subscriber:
         popper.send(("BLPOP", cluster.key(0), 0), ("PING",))
         wait_until(lambda: cluster.primary().info()["blocked_clients"] == "1", "the pop to block")
-        assert watcher.call("WATCH", "k") == "OK" and subscriber.call("SUBSCRIBE", "news")[2] == 1
+        assert watcher.call("WATCH", "k") == "OK" and subscriber.call("SUBSCRIBE", channel)[2] == 1
         new = old.start_successor(cluster)
         wait_until(lambda: "has taken over" in old.log(), "the old gateway to hear of it")
-        assert new.call("INCR", "k") == new.call("PUBLISH", "news", "a") == 1
+        assert new.call("INCR", "k") == new.call("PUBLISH", channel, "a") == 1
         assert new.call("RPUSH", cluster.key(0), "job") == 1
         assert [popper.read()[1], popper.read(), subscriber.read()[2]] == ["job", "PONG", "a"]
         assert watcher.pipeline([("MULTI",), ("INCR", "k"), ("EXEC",)])[-1] is None
