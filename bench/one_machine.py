@@ -27,6 +27,7 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
         made.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
     made.add_argument("--connections", type=int, default=0, help="by default, one for every 50 ops/s")
     made.add_argument("--hosts", type=int, default=1, help="host labels in each rack; default 1")
+    made.add_argument("--zones", type=int, default=0, help="deal the racks among so many; default none")
     made.add_argument("--gateway", action="store_true", help="send the traffic through one")
     made.add_argument("--program", help="another executable for the nodes, such as an earlier release")
     made.add_argument("--dir", help="a new folder in which to leave the nodes' logs")
@@ -47,7 +48,9 @@ def new_cluster(
         cluster.program = arguments.program or cluster.program
         for index in range(3 * arguments.shards):
             host = f"host-{index % (arguments.racks * arguments.hosts) + 1}"
-            node = cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False, host=host)
+            rack = index % arguments.racks
+            zone = {"zone": f"zone-{rack % arguments.zones + 1}"} if arguments.zones else {}
+            node = cluster.add_node(f"rack-{rack + 1}", start=False, host=host, **zone)
             node.wrapper = wrapper(node.port)
         cluster.start()
         cluster.run("create", "--shards", arguments.shards, *(node.address for node in cluster.nodes))
