@@ -340,4 +340,3 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [parallel-load](prototypes/parallel-load.patch)
 - [round-switches](prototypes/round-switches.patch)
 - [turn-estimate](prototypes/turn-estimate.patch)
-- [tellers-story](prototypes/tellers-story.patch)

@@ -94,6 +94,6 @@ All of these but the first are switches of [the prototype](prototypes/fewer-wake
 
 ## Found and left
 
-- A voter reports on its teller's word. A model tester cut a primary from its replicas and from the 15 tellers of 60 voters, and it was declared FAIL. [Its story](prototypes/tellers-story.patch) shows that. Each voter must check for itself.
+- A voter reported on its teller's word. A model tester cut a primary from its replicas and from the 15 tellers of 60 voters, and it was declared FAIL. [Each voter now checks for itself](each-voters-own-evidence.md).
 - A seat that keeps refuting its FAIL through one remaining path keeps starting a renewal's wait again.
 - The sweep for expired keys reads all 16,384 slots in every primary. That was 2% of a cluster's work at rest.

@@ -59,6 +59,7 @@ void Coordinator::on(const Sender& from, const Petition& petition) {
     if (!question) return rule(opened, Outcome::kGivenUp);
     if (cases_.empty() && QUORATE_BROKEN("S22_serial")) last_serial_ = 0;
     opened.question = std::move(*question);
+    opened.gained_at = timers_.now();
     opened.question.serial = ++last_serial_;
     cases_.emplace(last_serial_, std::move(opened));
   }
@@ -108,14 +109,15 @@ void Coordinator::on(const Sender& from, const Count& count) {
   }
 }
 
-// Dead voters say nothing, so a split is given up once the answers have stopped.
+// Dead voters say nothing, so a split is given up once the answers have stopped. So is a case that unanswered
+// rounds have held back for as long.
 bool Coordinator::is_hopeless(const Case& open) {
   const NodeEntry* suspect = open.question.accusation ? map_.node_of(open.question.accusation->run) : nullptr;
   if (suspect && !suspect->alive()) {
     outbox_.reply(open.petitioner, News{.nodes = {*suspect}});
     return true;
   }
-  if (open.tries == 0) return false;
+  if (open.tries == 0 && !open.urgent) return false;
   const std::size_t refusals = open.refused.size();
   const Duration patience =
       refusals > 0 ? timing_.first_repeat(map_.seats()) : timing_.longest_repeat(map_.seats());
@@ -157,8 +159,18 @@ void Coordinator::put(const std::vector<Case*>& cases) {
   const bool by_captains = all.size() > kMostHostsAddressed &&
                            std::ranges::none_of(cases, [](const Case* open) { return open->tries > 0; });
   if (by_captains) all = captaincies(all, map_.self().rack);
+  // Every voter's knock meets at the dead hosts, and a second try soon follows if too few were asked.
+  const std::vector<std::size_t> likely = likely_answers(map_, avoided, all);
+  std::vector<std::vector<bool>> asked;
+  for (const Case* open : cases) {
+    const std::optional<Accusation>& accusation = open->question.accusation;
+    asked.push_back(accusation && accusation->refused && open->tries == 0 && avoided.size() > 1
+                        ? just_enough(map_.roll(), likely, accusation->run.value % kMaxNodes)
+                        : std::vector(all.size(), true));
+  }
   std::size_t addressees = 0;
-  for (const Precinct& precinct : all) {
+  for (std::size_t number = 0; number < all.size(); ++number) {
+    const Precinct& precinct = all[number];
     Packer<Agenda> packer({{map_.run, pacer_.next_number()},
                            Tier::kCoordinator,
                            by_captains ? Tier::kCaptain : Tier::kTeller,
@@ -166,7 +178,8 @@ void Coordinator::put(const std::vector<Case*>& cases) {
     unsigned tries = 0;
     for (std::size_t i = 0; i < cases.size(); ++i) {
       const Case& open = *cases[i];
-      if (std::ranges::all_of(precinct.seats, [&](std::uint16_t seat) { return open.yes().contains(seat); }))
+      if (!asked[i][number] ||
+          std::ranges::all_of(precinct.seats, [&](std::uint16_t seat) { return open.yes().contains(seat); }))
         continue;
       packer.add(&Agenda::questions, open.question, sizes[i]);
       tries = std::max(tries, open.tries);

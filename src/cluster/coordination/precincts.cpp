@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 namespace quorate::cluster {
 
@@ -49,6 +50,36 @@ std::vector<Precinct> captaincies(std::vector<Precinct> precincts, const std::st
     if (captaincy.tellers.empty()) captaincy.tellers = {precincts[number].tellers.front()};
   }
   return all;
+}
+
+std::vector<std::size_t> likely_answers(const Map& map, const Suspects& suspects,
+                                        std::span<const Precinct> precincts) {
+  const auto domain = [](const NodeEntry* entry) -> std::string_view {
+    return entry->zone.empty() ? entry->rack : entry->zone;
+  };
+  std::set<std::string_view> doubted;
+  for (const NodeEntry* suspect : suspects) {
+    if (suspect) doubted.insert(domain(suspect));
+  }
+  std::vector<std::size_t> likely;
+  for (const Precinct& precinct : precincts) {
+    likely.push_back(std::ranges::count_if(precinct.seats, [&](std::uint16_t seat) {
+      const NodeEntry* voter = map.node(map.roll().seats[seat].node);
+      return voter->alive() && !doubted.contains(domain(voter));
+    }));
+  }
+  return likely;
+}
+
+std::vector<bool> just_enough(const Roll& roll, std::span<const std::size_t> likely, std::size_t first) {
+  const std::size_t enough = roll.majority() + roll.seats.size() / 10;
+  std::vector<bool> marked(likely.size());
+  for (std::size_t i = 0, answers = 0; i < likely.size() && answers < enough; ++i) {
+    const std::size_t number = (first + i) % likely.size();
+    marked[number] = true;
+    answers += likely[number];
+  }
+  return marked;
 }
 
 std::vector<NodeId> one_on_each_host(const Map& map, const Suspects& suspects, unsigned share,

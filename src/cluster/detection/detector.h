@@ -52,7 +52,7 @@ class Detector {
   void ask_voters(const std::optional<Prepare>& prepare);
   // The reports that this voter owes, and that it may combine with a promise.
   std::vector<DueReport> take_due_reports() { return prober_.take_due_reports(); }
-  IndirectProber& prober() { return prober_; }  // For this node's work as a teller.
+  IndirectProber& prober() { return prober_; }  // For this node's work in a round.
   void reported_in_a_round() { reported_at_ = timers_.now(); }
 
   bool misses(const NodeId& shard_peer) const;  // It has been slow to answer, or worse.

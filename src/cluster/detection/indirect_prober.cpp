@@ -50,7 +50,7 @@ IndirectProber::Inquiry& IndirectProber::open(const NodeEntry& entry, bool rack)
 void IndirectProber::go_first_hand(Inquiry& inquiry, bool refused) {
   const Instant now = timers_.now();
   if (!std::exchange(inquiry.first_hand, true))
-    inquiry.next_probe = refused ? now + timing_.probe_every : now;
+    inquiry.next_probe = refused && !inquiry.rack ? now + timing_.probe_every : now;
   if (refused && !inquiry.refused && now >= inquiry.next_knock) {
     outbox_.knock(inquiry.entry->address);
     inquiry.next_knock = now + timing_.probe_window;
@@ -93,8 +93,11 @@ bool IndirectProber::clear(const NodeId& node, RunId run) {
   return awaited;
 }
 
-void IndirectProber::refused(const NodeId& node, RunId run) {
-  if (Inquiry* inquiry = find(node, run)) inquiry->refused = true;
+void IndirectProber::confirm_refusal(const NodeId& node, RunId run) {
+  Inquiry* inquiry = find(node, run);
+  if (!inquiry) return;
+  if (QUORATE_BROKEN("E1_relay")) inquiry->refused = true;
+  go_first_hand(*inquiry, true);
 }
 
 void IndirectProber::refused(const Address& address) {
@@ -129,8 +132,9 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   const Duration wait = inquiry.rack && racks_.silent(entry.rack)
                             ? std::max(timing_.rack_silence - inquiry.head_start, timing_.rack_silence / 2)
                             : window;
+  const Instant waited_at = std::max(inquiry.since, punctual_since) + wait + slack();
   const bool lost = inquiry.lost =
-      inquiry.refused || timers_.reached_or_wake(std::max(inquiry.since, punctual_since) + wait + slack());
+      inquiry.refused || timers_.reached(std::max(waited_at, inquiry.unanswered_at));
   if (lost) report(inquiry);
   // Once it has reported, it probes just often enough not to repeat a report that is out of date.
   if (inquiry.refused) inquiry.next_probe = std::max(inquiry.next_probe, inquiry.since + window);
@@ -138,7 +142,10 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
     outbox_.send(entry.id, timed_probe(map_, timers_.now()));
     inquiry.next_probe = timers_.now() + (lost || !inquiry.first_hand ? window : timing_.probe_every);
     timers_.wake_by(inquiry.next_probe);
+    inquiry.unanswered_at =
+        std::min<Instant>(inquiry.unanswered_at, timers_.now() + timing_.rack_silence / 2);
   }
+  if (!lost) timers_.wake_by(std::max(waited_at, inquiry.unanswered_at));
   return true;
 }
 

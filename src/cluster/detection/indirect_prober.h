@@ -2,8 +2,9 @@
 // has been silent for a probe window. That is longer while other suspects have been slow to answer, and much
 // shorter once this voter finds the whole rack silent too.
 //
-// A check that comes by a relay is made by that relay for its whole host. The other voters there take its
-// finding, and probe for themselves if it has none halfway through the window.
+// A report always rests on this voter's own probe or knock (E1). A check that comes by a relay is first made
+// by that relay. The other voters of its host drop the check if the run answered the relay, knock if it
+// refused, and probe if they have heard neither halfway through the window.
 #pragma once
 
 #include <map>
@@ -31,13 +32,13 @@ class IndirectProber {
       : map_(map), timing_(timing), timers_(timers), outbox_(outbox), racks_(racks) {}
 
   void on(const Sender& from, const Check& check);
-  // For a teller, which checks at first hand, and then asks whether the run is unreachable. Nothing means
+  // For a round, whose Voter begins a check, and then asks whether the run is unreachable. Nothing means
   // that the check goes on.
   void check(const NodeEntry& entry, const Accusation& accusation);
   std::optional<bool> finding(const NodeEntry& entry) const;
   // The run has answered. Returns whether someone was waiting for a report on it.
   bool clear(const NodeId& node, RunId run);
-  void refused(const NodeId& node, RunId run);
+  void confirm_refusal(const NodeId& node, RunId run);  // A relay has found its port closed.
   void refused(const Address& address);
   void refused(std::uint64_t key);
   // Silence before `punctual_since` does not count.
@@ -57,7 +58,8 @@ class IndirectProber {
     Instant since;
     Instant until;
     Instant next_probe;
-    Instant next_knock;  // Not before this, and only when asked again.
+    Instant next_knock;              // Not before this, and only when asked again.
+    Instant unanswered_at = kNever;  // When the first probe has had the least time to be answered.
     bool refused = false;
     bool rack = false;      // The asker found its whole rack silent.
     Duration head_start{};  // By which that rack's silence was in question before this run's.

@@ -67,7 +67,6 @@ struct RoundId {
   QUORATE_FIXED_FIELDS(coordinator, number)
 };
 
-// One for a voter has only those accusations that its teller has confirmed.
 struct Agenda {
   RoundId round;
   Tier from = Tier::kCoordinator;

@@ -39,7 +39,53 @@ void cut_stream(Story& story, NodeNumber primary, NodeNumber replica) {
   story.run_for(1s);
 }
 
+// The first voter of each host is its teller, and the one with the lowest id is its relay. A firewall drops
+// or refuses whatever they and the replicas send to a primary. Most voters can still reach that primary.
+void bar_a_primary_to_one_voter_of_each_host(ProtocolLevel level, bool refusing) {
+  Plan plan{.shards = 48, .racks = 4, .nodes_per_host = 12, .keys_per_shard = 1, .command_gap = 50ms};
+  plan.level = level;
+  Story story(plan);
+  story.run_for(2s);
+  const NodeNumber victim = story.primary(0);
+  std::vector<Seat> seats = story.process(victim)->agent().map().roll().seats;
+  if (level < kThirdProtocolLevel) std::ranges::sort(seats, {}, &Seat::node);
+  std::set<unsigned> hosts;
+  Nodes barred{story.copies(0)[1], story.copies(0)[2]};
+  for (const Seat& seat : seats) {
+    const NodeNumber voter = story.number_of(seat.node);
+    if (voter != victim && hosts.insert(story.machine(voter).host).second) barred.push_back(voter);
+  }
+  EXPECT_LT(2 * barred.size(), seats.size());
+  story.network.impair({victim}, barred, {});
+  const auto failed = [&] {
+    return std::ranges::any_of(barred, [&](NodeNumber node) {
+      return !story.process(node)
+                  ->agent()
+                  .map()
+                  .node(story.process(victim)->agent().map().self().id)
+                  ->alive();
+    });
+  };
+  for (const Instant end = story.now() + 2s; story.now() < end; story.run_for(2ms)) {
+    if (failed())
+      throw Violation{"a FAIL with no majority",
+                      fmt::format("{} of {} voters were cut off", hosts.size(), seats.size())};
+    for (const NodeNumber node : refusing ? barred : Nodes())
+      story.process(node)->refused(story.machine(victim).address);
+  }
+  EXPECT_GT(story.events("suspect"), 0);
+  story.heal();
+}
+
 }  // namespace
+
+void a_primary_is_cut_from_its_shard_and_the_tellers() {
+  bar_a_primary_to_one_voter_of_each_host(kThirdProtocolLevel, false);
+}
+
+void a_primary_refuses_its_shard_and_the_relays() {
+  bar_a_primary_to_one_voter_of_each_host(kSecondProtocolLevel, true);
+}
 
 void only_the_coordinator_knows_the_base_of_an_eviction() {
   Story story(with_rounds({.shards = 5, .replicas = 3, .racks = 4}));
@@ -141,6 +187,14 @@ STORY(Rounds, ThatGetNowhereLeaveTheVotersToBeAskedDirectly) {
     story.lose(story.rack(0), Loss::kKill);
     EXPECT_LT(story.outage(), 1) << std::countr_zero(lost);
   }
+}
+
+STORY(Rounds, FailNoNodeWhosePortRefusesOnlyTheTellers) {
+  bar_a_primary_to_one_voter_of_each_host(kThirdProtocolLevel, true);
+}
+
+STORY(Relays, FailNoNodeThatIsSilentOnlyToThem) {
+  bar_a_primary_to_one_voter_of_each_host(kSecondProtocolLevel, false);
 }
 
 // A dying process is silent before its port closes.

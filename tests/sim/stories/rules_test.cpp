@@ -598,6 +598,8 @@ const std::map<std::string, Telling> kStories{
     {"S20_base", {only_the_coordinator_knows_the_base_of_an_eviction, kLostWrite}},
     {"S21_clean", {an_evicted_replica_stands_by_way_of_a_coordinator, kLostWrite}},
     {"S22_serial", {the_answers_to_an_earlier_round_come_late, kLostWrite}},
+    {"E1_teller", {a_primary_is_cut_from_its_shard_and_the_tellers, "a FAIL with no majority"}},
+    {"E1_relay", {a_primary_refuses_its_shard_and_the_relays, "a FAIL with no majority"}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S8_refuse", {a_primary_claims_after_its_heir_has_won, "an older epoch was not refused"}},
