@@ -1,1 +1,1 @@
-quorate_layer(overload quorate_base)
+quorate_layer(overload quorate_commands)

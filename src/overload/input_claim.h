@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "overload/resends.h"
 #include "overload/scheduler.h"
 
 namespace quorate::overload {
@@ -26,6 +27,7 @@ class InputClaim : public Claim {
   // It has to wait, with the input from `position` to `end`. One time is kept for a whole stretch, so its
   // oldest request may have waited twice as long as `since` says.
   void note_backlog(std::uint64_t position, std::uint64_t end, Instant now) {
+    pressure.note_backlog(end - position);
     const bool was_unread = unfinished && pressure.overflows() && kind == Kind::kClient;
     if (position < dated_until_ || was_unread || (deep_ && now < pressure.active_at() + kShedAfter)) return;
     dated_until_ = end;
@@ -38,7 +40,7 @@ class InputClaim : public Claim {
     deep_ = end - position > kReadAhead / 4;
     note_heavy(now);
     pressure.note_shed(now);
-    if (!deep_) pressure.note_caught_up();
+    if (!deep_) pressure.note_caught_up(now);
   }
   // For a turn that the scheduler has just given it, after any call of shed().
   void begin_turn(std::uint64_t position, Instant now) {
@@ -62,6 +64,7 @@ class InputClaim : public Claim {
   bool sheds(std::uint64_t position) const { return position < shed_until_; }
 
   Pressure pressure;
+  Resends::Cursor cursor;
 
  private:
   static constexpr std::size_t kManyClients = 8;

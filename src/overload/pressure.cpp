@@ -12,11 +12,13 @@ constexpr int kPushesOfOpenLoop = 4;
 constexpr int kMostPushes = 8;
 // A closed loop has by then sent all that its last replies allow.
 constexpr Duration kTimeToReact = 200ms;
+// A closed loop that has only just begun has by then filled its window.
+constexpr Duration kTimeToFillWindow = 750ms;
 constexpr Duration kSuspectFor = 250ms;
 constexpr Duration kOpenLoopFor = 3s;
 constexpr Duration kForgetPushesAfter = 1s;
 constexpr Duration kHiddenAfter = 400ms;
-constexpr Duration kLongestWaitOfHidden = 2s;
+constexpr Duration kLongestWaitInDoubt = 2s;
 constexpr std::uint64_t kStreamBlock = 4096;
 
 // A guess that needs no parsing. A stream may be cut after any line, and its blocks may fit its requests.
@@ -36,8 +38,9 @@ void Pressure::note_input(const Input& input, Instant now) {
   heard_at_ = now;
   cut_ = !ends_with_request(input.unread, input.received - std::exchange(received_, input.received));
   backlog_ = input.unread.size() + input.under_way;
-  if (!cut_ && backlog_ > std::exchange(longest_backlog_, std::max(longest_backlog_, backlog_)) &&
-      now >= std::max(pushed_at_, served_at_) + kPause) {
+  const bool grew = !cut_ && backlog_ > std::exchange(longest_backlog_, std::max(longest_backlog_, backlog_));
+  if (grew) grew_at_ = now;
+  if (grew && now >= std::max(pushed_at_, served_at_) + kPause) {
     pushed_at_ = now;
     pushes_ = std::min(pushes_ + 1, kMostPushes);
     ++pushes_unserved_;
@@ -47,12 +50,31 @@ void Pressure::note_input(const Input& input, Instant now) {
   const bool fills_read_ahead = overflows && pushes_unserved_ >= kPushesOfOpenLoop;
   if (pushes_ >= kPushesOfOpenLoop && (pushed_at_ >= served_at_ + kTimeToReact || fills_read_ahead))
     open_until_ = kNever;
+  judge();
+}
+
+void Pressure::note_repeated_question() {
+  is_asked_again_ = true;
+  judge();
+}
+
+void Pressure::judge() {
+  if (is_asked_again_ && served_at_ < open_until_ &&
+      (overflows() || pushed_at_ >= behind_since_ + kTimeToFillWindow))
+    flood_until_ = kNever;
+}
+
+void Pressure::note_caught_up(Instant now) {
+  behind_since_ = now;
+  overflows_since_ = kNever;
+  is_asked_again_ = false;
 }
 
 void Pressure::note_served(Instant now) {
   served_at_ = now;
   pushes_unserved_ = 0;
   open_until_ = std::min(open_until_, now + kOpenLoopFor);
+  flood_until_ = std::min(flood_until_, now + kOpenLoopFor);
 }
 
 void Pressure::note_shed(Instant now) {
@@ -60,14 +82,16 @@ void Pressure::note_shed(Instant now) {
   longest_backlog_ = 0;
 }
 
-void Pressure::renew(Instant now) { open_until_ = now + kOpenLoopFor; }
+void Pressure::renew(Instant now) { flood_until_ = now + kOpenLoopFor; }
 
 bool Pressure::is_hidden(Instant now) const {
-  return now - kHiddenAfter > overflows_since_ && now < served_at_ + kLongestWaitOfHidden;
+  return now - kHiddenAfter > overflows_since_ && now < served_at_ + kLongestWaitInDoubt;
 }
 
 bool Pressure::is_suspect(Instant now) const {
-  return is_open_loop() || (pushes_ >= kPushesOfSuspect && now < pushed_at_ + kSuspectFor);
+  const bool pushes =
+      served_at_ < open_until_ || (pushes_ >= kPushesOfSuspect && now < pushed_at_ + kSuspectFor);
+  return is_flood() || (pushes && now < served_at_ + kLongestWaitInDoubt);
 }
 
 }  // namespace quorate::overload

@@ -9,7 +9,6 @@
 namespace quorate::overload {
 namespace {
 
-constexpr Duration kSetAsideAfter = 50ms;
 constexpr Duration kShortTurn = 250us;
 // A client is heavy if it has not caught up after this much time, or after its part of the second figure.
 constexpr Duration kFairTime = 2ms;
@@ -24,13 +23,9 @@ constexpr int kTimeForEachOfOvertaking = 3;
 constexpr Duration kLongestOvertaking = 10ms;
 constexpr int kClockRate = 4096;  // So that a short turn among many clients still moves UserQueue::clock.
 constexpr Duration kTendEvery = 10ms;
-// Loaders that pace themselves look like a flood, and a few of them often run side by side.
-constexpr std::size_t kNewCrowd = 16;
-constexpr std::size_t kCrowd = 4;
+constexpr std::int64_t kHangUpsOfPool = 4;
 // So many are more likely a flood than bulk loads. Served one after another, they catch up and show which.
 constexpr std::size_t kCrowdOfHidden = 12;
-constexpr int kTendingsOfCrowd = 3;
-constexpr Duration kCrowdedFor = 1s;
 constexpr Duration kExcusedFor = 3s;
 constexpr Duration kExcusedWhileShrinking = 1s;
 
@@ -51,7 +46,7 @@ void Scheduler::join(Claim& claim, std::string_view user, Instant now) {
   queue.used = std::max(queue.used, least_used_);
   claim.pressure_.note_served(now);
   if (!claim.unfinished) {
-    claim.pressure_.note_caught_up();
+    claim.pressure_.note_caught_up(now);
     claim.spent_ = 0us;
     claim.heavy_ &= now < claim.heavy_at_ + kHeavyFor;
   } else if (claim.spent_ >= std::min(kFairTime, kFairTimeOfAll / (std::int64_t(waiting_) + 1))) {
@@ -103,9 +98,9 @@ void Scheduler::move(Claim& claim, bool aside) {
 bool Scheduler::belongs_aside(const Claim& claim, const UserQueue& user, Instant now) const {
   const Duration waited = now - claim.since;
   if (claim.kind != Claim::Kind::kClient || waited < kSetAsideAfter || now < excused_until_) return false;
-  if (claim.heavy_ && is_crowded(now) && claim.pressure_.is_suspect(now)) return true;
+  if (claim.heavy_ && claim.pressure_.is_suspect(now)) return true;
   if (claim.heavy_ && hidden_ >= kCrowdOfHidden && claim.pressure_.is_hidden(now)) return true;
-  return user.gave_up >= std::int64_t{kCrowd} && claim.turn >= kShortTurn &&
+  return user.gave_up >= kHangUpsOfPool && claim.turn >= kShortTurn &&
          waited > user.patience / 2 * user.turns / (user.turns + user.gave_up);
 }
 
@@ -174,8 +169,8 @@ void Scheduler::charge(Claim& claim, Duration took) {
 }
 
 bool Scheduler::may_shed(const Claim& claim, Instant now) const {
-  return claim.kind != Claim::Kind::kExempt && claim.heavy_ && claim.pressure_.is_open_loop() &&
-         is_crowded(now);
+  return claim.kind != Claim::Kind::kExempt && claim.heavy_ && claim.pressure_.is_flood() &&
+         now >= excused_until_;
 }
 
 std::vector<Claim*> Scheduler::take_overdue(Instant now) {
@@ -193,15 +188,13 @@ bool Scheduler::note_hang_up(const Claim& claim, Instant now) {
   if (claim.kind != Claim::Kind::kClient || !claim.is_waiting() || waited < kShedAfter) return false;
   UserQueue& user = *claim.user_;
   user.patience += (waited - user.patience) / ++user.gave_up;
-  return user.gave_up >= std::int64_t{kCrowd};
+  return user.gave_up >= kHangUpsOfPool;
 }
 
 void Scheduler::excuse(Instant now) {
   excused_until_ = now + kExcusedFor;
   excused_backlog_ = 0;
 }
-
-void Scheduler::note_crowd(Instant now) { crowded_until_ = now + kCrowdedFor; }
 
 void Scheduler::judge_excuse(std::size_t backlog, Instant now) {
   if (now >= excused_until_) return;
@@ -215,11 +208,9 @@ void Scheduler::judge_excuse(std::size_t backlog, Instant now) {
 
 void Scheduler::tend(Instant now) {
   if (now < next_tending_) return;
-  if (now > next_tending_ + kCrowdedFor) crowded_tendings_ = 0;
   next_tending_ = now + kTendEvery + Duration(waiting_);
   const std::int64_t halvings = std::min<std::int64_t>((now - halved_at_) / 1s, 62);
   if (halvings > 0) halved_at_ = now;
-  std::size_t pushing = 0;
   std::size_t hidden = 0;
   std::size_t backlog = 0;
   for (auto& [key, user] : users_) {
@@ -232,17 +223,9 @@ void Scheduler::tend(Instant now) {
   for_each_claim([&](const Claim& claim) {
     backlog += claim.pressure_.backlog();
     hidden += claim.pressure_.is_hidden(now) ? 1 : 0;
-    const bool pushes = claim.kind == Claim::Kind::kGateway
-                            ? claim.unfinished || now >= claim.since + kSetAsideAfter
-                            : claim.heavy_ && claim.pressure_.is_suspect(now);
-    pushing += pushes ? 1 : 0;
   });
   std::erase_if(users_, [](const auto& entry) { return entry.second.empty() && entry.second.turns == 0; });
   hidden_ = hidden;
-  crowded_tendings_ = pushing >= (now < crowded_until_ ? kCrowd : kNewCrowd)
-                          ? std::min(crowded_tendings_ + 1, kTendingsOfCrowd)
-                          : 0;
-  if (crowded_tendings_ >= (now < crowded_until_ ? 1 : kTendingsOfCrowd)) note_crowd(now);
   judge_excuse(backlog, now);
 }
 

@@ -20,6 +20,9 @@ namespace quorate::overload {
 // Once a client has had this long, others go first.
 inline constexpr Duration kTimePerTurn = 500us;
 
+// A client whose oldest request has waited for less is not set aside.
+inline constexpr Duration kSetAsideAfter = 50ms;
+
 // A request that has waited for less is not refused, unless its claim says otherwise.
 inline constexpr Duration kShedAfter = 200ms;
 
@@ -31,7 +34,7 @@ class Claim {
  public:
   enum class Kind : std::uint8_t {
     kClient,
-    kGateway,  // A gateway's link. It is never set aside, and is an open loop while its gateway says so.
+    kGateway,  // A gateway's link. It is never set aside, and is a flood while its gateway says so.
     kExempt,   // It is never set aside or refused.
   };
 
@@ -39,6 +42,7 @@ class Claim {
   Claim(const Claim&) = delete;
 
   bool is_waiting() const { return user_ != nullptr; }
+  bool is_heavy() const { return heavy_; }
   // It waits because of its own backlog.
   bool is_behind() const { return unfinished && heavy_; }
   void forget_charges() { spent_ = 0us; }  // They were only guesses, and must not make it heavy.
@@ -117,10 +121,6 @@ class Scheduler {
   // The backlog that follows comes from an outage, so all wait their turns for as long as it shrinks.
   void excuse(Instant now);
 
-  // Several clients push at once, so the queue is of no single one's making.
-  bool is_crowded(Instant now) const { return now < crowded_until_ && now >= excused_until_; }
-  // The same is true further on, of clients that this scheduler does not see.
-  void note_crowd(Instant now);
   // Call it while any claim waits, even if none can have a turn.
   void tend(Instant now);
 
@@ -142,8 +142,6 @@ class Scheduler {
   Instant next_tending_ = Instant::min();
   Instant halved_at_{};
   std::size_t hidden_ = 0;
-  int crowded_tendings_ = 0;
-  Instant crowded_until_ = Instant::min();
   Instant excused_until_ = Instant::min();
   std::size_t excused_backlog_ = 0;
 };

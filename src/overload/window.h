@@ -20,6 +20,11 @@ class Window {
   explicit Window(std::size_t in_flight) : size_(std::max(static_cast<double>(in_flight), kSmallest)) {}
 
   bool has_room(std::size_t in_flight) const { return static_cast<double>(in_flight) < size_; }
+  // A client's turn may go beyond the window, but not far. Its length is reckoned from the client's last
+  // requests, and the next ones may cost a thousand times as much.
+  bool is_overfull(std::size_t in_flight) const {
+    return static_cast<double>(in_flight) >= 2 * size_ + kShortPipeline;
+  }
   // A request that was sent behind `ahead` others has waited this long for its turn, out of `latency` in all.
   // The wait may be as long as the rest, since replies come in batches.
   void note_wait(std::size_t ahead, Duration waited, Duration latency) {
@@ -34,6 +39,7 @@ class Window {
 
  private:
   static constexpr double kSmallest = 2;
+  static constexpr double kShortPipeline = 8;
 
   double size_;
 };

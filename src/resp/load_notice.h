@@ -11,11 +11,10 @@ namespace quorate::resp {
 struct LoadNotice {
   // These numbers are sent, and a gateway ignores those that it does not know.
   enum class Kind : std::int64_t {
-    kNoted,          // It stands in for a reply to GATEWAY SHED.
-    kWaited,         // The next request has waited this many microseconds for its turn.
-    kWaitedInCrowd,  // The same, while several clients or gateways ask for more than their shares.
-    kTook,           // The request before it has run for this many microseconds.
-    kExempt,         // 1 if the link's user is never shed from now on, and 0 if it may be again.
+    kNoted,   // It stands in for a reply to GATEWAY SHED.
+    kWaited,  // The next request has waited this many microseconds for its turn.
+    kTook,    // The request before it has run for this many microseconds.
+    kExempt,  // 1 if the link's user is never shed from now on, and 0 if it may be again.
   };
 
   void write(Buffer& out) const {

@@ -151,3 +151,14 @@ def test_client_list_takes_a_nodes_filters(make_cluster):
                 listed = client.call("CLIENT", "LIST", "ID", *ids, *words).splitlines()
                 assert "".join(line.split(" name=")[1][0] for line in listed) == names
             assert client.call("CLIENT", "LIST", "TYPE", "odd") == "ERR Unknown client type 'odd'"
+
+
+def test_exec_with_an_argument_ends_the_transaction_and_its_watch(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    script = [("EXEC", 1), ("WATCH", "k"), ("SET", "k", 1), ("MULTI",), ("INCR", "k"), ("EXEC", 1)]
+    script += [("MULTI",), ("INCR", "k"), ("EXEC",)]
+    with cluster.add_gateway().connect() as client, cluster.primary().connect() as direct:
+        replies = client.pipeline(script)
+        assert (
+            replies == direct.pipeline(script) and replies[5].startswith("EXECABORT") and replies[-1] == [2]
+        )

@@ -1,5 +1,6 @@
-"""A flooded shard sheds the requests of open loops, and keeps every promise as it does."""
+"""A flooded shard sheds the requests of clients that give up and try again, and keeps every promise as it does."""
 
+import collections
 import itertools
 import queue
 import socket
@@ -14,6 +15,7 @@ from harness import Error, wait_until
 SHED = "TRYAGAIN The shard is overloaded"
 SLOW_PUSH = "local stop = os.clock() + 0.004 while os.clock() < stop do end return redis.call('rpush', KEYS[1], ARGV[1])"
 USERS = ("flood", "fares")
+TIMEOUT = 1
 
 
 def slow_push(key, value):
@@ -40,11 +42,14 @@ def log_in(server, user):
 
 
 class Flood:
-    """Each connection sends batch(key, number) at a steady pace, which is `load` times what the shard can run."""
+    """Each connection sends batch(key, number) at a steady pace, which is `load` times what the shard can run.
+    It sends a batch again if that has no reply within TIMEOUT. With no retries it is a loader."""
 
-    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=32, load=2.0):
-        self.batch, self.period = batch, connections * 0.004 / load
+    def __init__(self, server, batch=lambda key, n: [slow_push(key, n)], connections=8, load=2.0, retries=2):
+        self.batch, self.period, self.retries = batch, connections * 0.004 / load, retries
         self.connections = {f"list{n}": log_in(server, "flood") for n in range(connections)}
+        self.sent = {key: [] for key in self.connections}  # The numbers of the batches.
+        self.most_tries = 0
         self.replies = {key: [] for key in self.connections}  # A list for each batch.
         self.over = threading.Event()
         self.pool = ThreadPoolExecutor(2 * connections)
@@ -65,11 +70,24 @@ class Flood:
             task.result()
 
     def send(self, key, sizes):
+        sent = self.sent[key]
+        timeouts = collections.deque()
+
+        def attempt(number, tries):
+            batch = self.batch(key, number)
+            self.connections[key].send(*batch)
+            timeouts.append((time.monotonic() + TIMEOUT, len(sent), tries))
+            sent.append(number)
+            sizes.put(len(batch))
+            self.most_tries = max(self.most_tries, tries)
+
         try:
             for number in itertools.takewhile(lambda _: not self.over.wait(self.period), itertools.count()):
-                batch = self.batch(key, number)
-                self.connections[key].send(*batch)
-                sizes.put(len(batch))
+                attempt(number, 1)
+                while timeouts and timeouts[0][0] < time.monotonic():
+                    _, place, tries = timeouts.popleft()
+                    if place >= len(self.replies[key]) and tries <= self.retries:
+                        attempt(sent[place], tries + 1)
         finally:
             sizes.put(0)
 
@@ -100,7 +118,7 @@ def test_a_shed_request_has_not_run_and_nothing_behind_it_overtakes_it(cluster, 
     assert set(flood.errors()) == {SHED}
     for key, batches in flood.replies.items():
         expected = []
-        for n, (first, *queueing, transaction, last) in enumerate(batches):
+        for n, (first, *queueing, transaction, last) in zip(flood.sent[key], batches, strict=True):
             ran = [reply != SHED for reply in (first, transaction, transaction, last)]
             assert queueing == ["OK", "QUEUED", "QUEUED"] and ran == sorted(ran, reverse=True)
             expected += [f"{n}{part}" for part in itertools.compress("abcd", ran)]
@@ -131,14 +149,22 @@ def test_only_the_flood_is_shed_and_status_names_its_shard_and_user(cluster, ser
         with log_in(server, "flood") as client:
             return [client.call(*slow_push(key, n)) for n in range(50)]
 
+    def paced_load(key):
+        with log_in(server, "flood") as client:
+            for n in range(50):
+                client.send(slow_push(key, n if key == "paced" else "the same"))
+                time.sleep(0.01)
+            return [client.read() for _ in range(50)]
+
     def bulk_load(key):
         with log_in(server, "flood") as client:
             return client.pipeline(slow_push(key, "x" * 50_000) for _ in range(50))
 
     primary, epoch = cluster.primary(), cluster.shard()["epoch"]
-    with Flood(server) as flood, ThreadPoolExecutor(4) as pool:
+    with Flood(server) as flood, ThreadPoolExecutor(6) as pool:
         flood.wait_for_shedding()
         others = [(light, "fares"), (light, "flood"), (closed_loop, "closed"), (bulk_load, "bulk")]
+        others += [(paced_load, "paced"), (paced_load, "repetitive")]
         for name, task in [(name, pool.submit(client, name)) for client, name in others]:
             assert task.result() == list(range(1, 51)), name
         named = "shard 0 sheds requests of the user flood"
@@ -151,9 +177,9 @@ def test_only_the_flood_is_shed_and_status_names_its_shard_and_user(cluster, ser
     assert cluster.shard()["epoch"] == epoch and len(cluster.copies()) == 3
 
 
-def test_a_few_loaders_that_outrun_the_shard_are_only_slowed(server):
+def test_loaders_that_outrun_the_shard_are_only_slowed(server):
     outlast_the_first_election()
-    with Flood(server, connections=12) as loader:
+    with Flood(server, connections=32, retries=0) as loader:
         time.sleep(1.5)
     assert loader.errors() == []
 
@@ -162,7 +188,7 @@ def test_an_exempt_user_waits(cluster, server):
     assert cluster.primary().call("CONFIG", "SET", "never-shed", "other, flood") == "OK"
     outlast_the_first_election()
     with Flood(server) as flood:
-        time.sleep(1.5)
+        wait_until(lambda: flood.most_tries == 3 or flood.errors(), "a request to time out twice")
         assert flood.errors() == []
         assert cluster.primary().call("CONFIG", "SET", "never-shed", "other") == "OK"
         flood.wait_for_shedding()

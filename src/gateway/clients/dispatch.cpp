@@ -74,7 +74,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
     own_reply_.capacity() > kReadAhead ? own_reply_.release() : own_reply_.clear();
   }
   parts_.forwarder.send_submitted(now);
-  turns_.end_reading(client, left.size(), now);
+  turns_.end_reading(client, input.size() - left.size(), left.size(), now);
   if (client.closing || client.doomed) left = {};
   if (client.needs_looks()) look_again(client);
   // One that does not read is still read, since many write a whole pipeline before they read any reply.
@@ -95,7 +95,14 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
     const Fault fault = command == nullptr              ? Fault::kUnknown
                         : command->accepts(args.size()) ? Fault::kUnknownSubcommand
                                                         : Fault::kArity;
-    reply.error(commands::fault_error({command, args, {}, fault}));
+    const std::string error = commands::fault_error({command, args, {}, fault});
+    if (client.transaction && command != nullptr && command->has(commands::kRunsTransaction)) {
+      Call call{parts_, client, *command, args, encoded, kNoSlot, false, now, reply};
+      if (client.watches && !call.await_quiet()) return false;
+      end_transaction(call);
+      return reply.error(commands::discarded_error(error)), true;
+    }
+    reply.error(error);
     if (client.transaction) client.transaction->rejected = true;
     client.closing = is_http(args);
     return true;

@@ -37,11 +37,14 @@ void Turns::begin_reading(Client& client, std::string_view input, Instant now) {
       (thread_.empty() || thread_.are_all_aside()) && spent_in_round_ < overload::kTimePerRound;
   allowed_ =
       in_turn_of_ != nullptr || is_free || input.size() <= kTooLittleToQueue ? overload::kTimePerTurn : 0us;
-  if (client.wait != Client::Wait::kTurn) [[likely]]
+  if (!client.claim) [[likely]]
     return;
   Client::Claim& claim = *client.claim;
-  claim.pressure.note_input({input, client.position + input.size(), client.request_bytes()}, now);
-  if (claim.must_narrow(*claim.queue)) client.socket->limit_input_buffer(overload::kNarrowSocket);
+  if (client.wait == Client::Wait::kTurn) {
+    claim.pressure.note_input({input, client.position + input.size(), client.request_bytes()}, now);
+    if (claim.must_narrow(*claim.queue)) client.socket->limit_input_buffer(overload::kNarrowSocket);
+  }
+  if (client.login) resends_.scan(claim, client.login->name(), input, now);
 }
 
 bool Turns::examine(Call& call) {
@@ -55,12 +58,13 @@ bool Turns::examine(Call& call) {
   Load* const load =
       Loads::find(client.profile, slot == kNoSlot ? parts_.map.home() : parts_.map.owner(slot));
   if (load == nullptr) return true;
-  const bool its_turn = in_turn_of_ != nullptr && in_turn_of_ != &thread_;
+  const bool its_turn =
+      in_turn_of_ != nullptr && in_turn_of_ != &thread_ && (spent_at_shards_ == 0ns || !load->is_overfull());
   const bool writes = !call.command.has(commands::kRead) || slot == kNoSlot;
   const bool is_light = client.requests() == 0 && client.cost && client.cost->mean() < kCostOfLightRequest;
   const bool may_go =
       its_turn || is_light ||
-      (load->queue.empty() && (writes ? load->has_room() : load->has_room_for_reads(call.now)));
+      (load->queue.empty() && (writes ? load->has_room(call.now) : load->has_room_for_reads(call.now)));
   if (may_go && spent_at_shards_ < load->queue.time_per_turn()) {
     spent_at_shards_ += client.cost ? client.cost->mean() : overload::kTimePerTurn;
     return true;
@@ -119,11 +123,12 @@ void Turns::wait_in(overload::Scheduler& queue, Client& client) {
   waits_in_ = &queue;
 }
 
-void Turns::end_reading(Client& client, std::size_t bytes_left, Instant now) {
+void Turns::end_reading(Client& client, std::size_t bytes_read, std::size_t bytes_left, Instant now) {
   spent_in_round_ += spent_;
   Client::Claim* const claim = client.claim.get();
   if (claim == nullptr) [[likely]]
     return;
+  claim->cursor.advance(bytes_read, now);
   if (claim->refused_by_gateway != 0)
     parts_.dialler.stats.shed[std::string(client.login ? client.login->name() : "")] +=
         std::exchange(claim->refused_by_gateway, 0);
@@ -216,7 +221,6 @@ void Turns::sweep(Load& load, Instant now) {
     Client& client = static_cast<Client::Claim*>(overdue)->client;
     if (client.wait != Client::Wait::kTurn) continue;
     shed(client, load.shard, now);
-    thread_.note_crowd(now);
     join(thread_, client, now);
   }
 }
@@ -235,7 +239,7 @@ Instant Turns::serve(Instant now) {
   for (spent_in_round_ = 0ns; spent_in_round_ < round && std::exchange(served, false);) {
     bool any_waits = false;
     for (Load& load : loads_.all()) {
-      load.queue.hold_writes(!load.has_room());
+      load.queue.hold_writes(!load.has_room(now));
       if (load.queue.has_next() && load.has_room_for_reads(now))
         serve_next(load.queue, &load, now), served = true;
       any_waits |= !load.queue.empty();

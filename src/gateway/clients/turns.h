@@ -24,7 +24,7 @@ class Turns {
     if (was_being_shed) [[unlikely]]
       note_request_in_stretch(client);
   }
-  void end_reading(Client& client, std::size_t bytes_left, Instant now);
+  void end_reading(Client& client, std::size_t bytes_read, std::size_t bytes_left, Instant now);
 
   void note_hang_up(Client& client, std::size_t bytes_left, Instant now);
   // As Origin::consents_to_shedding.
@@ -58,6 +58,7 @@ class Turns {
   Parts& parts_;
   Loads& loads_;
   overload::Scheduler thread_;
+  overload::Resends resends_{parts_.table};
   Instant excused_at_ = Instant::min();
   Instant next_turn_of_aside_ = Instant::min();
   Nanos spent_in_round_{};

@@ -233,6 +233,7 @@ void Answers::take_offer(Request& request, DataLink& link, Instant now) {
 // The shard works, so this is no trouble. Sender::pass_on_shedding decides once those behind it are back too.
 void Answers::take_shedding(Request& request, DataLink& link, Instant now) {
   link.served_at = now;
+  if (Load* const load = Loads::find(&link.profile(), link.shard)) load->refused_at = now;
   request.take_back();
   request.trouble.since = kNever;
   request.error = Reason::kOverloaded;

@@ -13,6 +13,13 @@ constexpr Duration kCheapestRequest = 2us;
 
 }  // namespace
 
+bool Load::holds_requests_back(Instant now) const {
+  const DataLink* const link = links.shared;
+  return now < refused_at + kRetryEvery ||
+         (link != nullptr && !link->in_flight.empty() &&
+          now > link->in_flight.front()->last_send.at + kLongestQueue && link->is_served(now));
+}
+
 bool Load::is_far_behind(Instant now) const {
   if (over || links.shared == nullptr || links.shared->in_flight.empty()) return false;
   return now - kLongestQueue >
@@ -29,11 +36,10 @@ void Loads::take_notice(DataLink& link, const resp::LoadNotice& notice) {
   Profile& profile = link.profile();
   if (notice.kind == kExempt && (link.exempt = notice.value != 0)) profile.exempt_at = now;
   if (notice.kind == kTook && link.last_cost) link.last_cost->add_to_last(Duration(notice.value));
-  if ((notice.kind != kWaited && notice.kind != kWaitedInCrowd) || link.in_flight.empty()) return;
+  if (notice.kind != kWaited || link.in_flight.empty()) return;
   Load& load = limit(link, now);
   const Request& request = *link.in_flight.front();
   load.window.note_wait(request.sent()->ahead, Duration(notice.value), now - request.last_send.at);
-  if (notice.kind == kWaitedInCrowd) load.queue.note_crowd(now);
 }
 
 Load& Loads::limit(DataLink& link, Instant now) {
@@ -57,7 +63,7 @@ void Loads::note_reply(DataLink& link, const Request& request, std::size_t reply
   if (link.last_cost != cost) link.last_cost = cost;
   if (link.unsent_bytes() > kCongestedLink) {
     load->window.narrow(link.links.shared_requests());
-  } else if (!load->queue.empty() && request.last_send.at <= load->needed_at) {
+  } else if (!load->queue.empty() && request.last_send.at <= load->needed_at && !load->is_overfull()) {
     load->window.widen();
   }
 }
@@ -74,7 +80,7 @@ void Loads::turn(Instant now) {
       end(load);
       continue;
     }
-    if (!load.queue.empty() && !load.has_room()) load.needed_at = now;
+    if (!load.queue.empty() && !load.has_room(now)) load.needed_at = now;
     load.heard_at = std::max(load.links.heard_at(), dialler_.said_busy_at(link->node()));
     if (QUORATE_BROKEN("shed_in_silence")) load.heard_at = now;
     if (std::exchange(load.excused_at, last_excuse_) != last_excuse_ && !QUORATE_BROKEN("shed_backlog"))

@@ -16,12 +16,17 @@ struct Load {
   Load(Profile& profile, ShardIndex shard, const NodeLinks& links)
       : profile(profile), links(links), shard(shard), window(links.shared_requests()) {}
 
-  bool has_room() const { return over || window.has_room(links.shared_requests()); }
+  bool has_room(Instant now) const {
+    return over || (window.has_room(links.shared_requests()) && !holds_requests_back(now));
+  }
+  bool is_overfull() const { return window.is_overfull(links.shared_requests()); }
 
   // Reads need not wait for writes that the node holds up.
   bool has_room_for_reads(Instant now) const {
-    return has_room() || (links.uses_bypass(now) && window.has_room(links.bypass->in_flight.size()));
+    return has_room(now) || (links.uses_bypass(now) && window.has_room(links.bypass->in_flight.size()));
   }
+  // The forwarder keeps accepted requests off the link, where the window does not count them.
+  bool holds_requests_back(Instant now) const;
   bool is_far_behind(Instant now) const;
 
   // These two may be gone once it is over.
@@ -32,6 +37,7 @@ struct Load {
   overload::Scheduler queue;
   Instant needed_at;  // When its window last held a client back, or its node last told of a wait.
   Instant heard_at;   // From its node. Only the wait until then is overload, since the node may have failed.
+  Instant refused_at = Instant::min();  // When its node last shed a request.
   Instant excused_at = Instant::min();
   Instant next_sweep = Instant::min();
   Instant next_report = Instant::min();

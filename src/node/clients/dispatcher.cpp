@@ -1,6 +1,7 @@
 #include "node/clients/dispatcher.h"
 
 #include "base/prefetch.h"
+#include "commands/parts.h"
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
@@ -32,6 +33,7 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
       clients_(clients),
       slow_log_(slow_log),
       stats_(stats),
+      resends_(executor.parts().table),
       checks_(executor, replica, service, clients, stats) {
   stats_.command_time.resize(executor_.commands().size());
 }
@@ -65,6 +67,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     ++stats_.client_reads;
     const Duration silence = now_ - std::exchange(client.active_at, now_);
     const std::uint64_t commands_before = stats_.commands;
+    if (client.claim && client.authenticated) resends_.scan(*client.claim, client.user_name(), input, now_);
     reading_ = &client;
     read_end_.reset();
     const bool browses = client.position == 0 && net::http::is_request(input);
@@ -89,10 +92,13 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
   } else if (client.state == State::kRelaying) {
     consumed = client.extras().relay->pass_on(input);
   } else if (client.state == State::kQueued) {
-    client.claim->pressure.note_input({input, client.taken_in()}, os::now());
+    const Instant now = os::now();
+    client.claim->pressure.note_input({input, client.taken_in()}, now);
+    if (client.authenticated) resends_.scan(*client.claim, client.user_name(), input, now);
     if (client.claim->must_narrow(scheduler_)) os::limit_window(client.fd(), overload::kNarrowSocket);
   }
   if (client.ending()) consumed = input.size();
+  if (client.claim) client.claim->cursor.advance(consumed, now_);
   // A congested client is still read, since many write a whole pipeline before they read any reply. So is a
   // blocked one, or the end of its input would stay unseen, and it could take an element. A stranger has no
   // such claim on memory.

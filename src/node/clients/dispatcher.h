@@ -138,6 +138,7 @@ class Dispatcher {
   std::vector<Connection*> waiting_;
   std::vector<Connection*> polled_;
   overload::Scheduler scheduler_;
+  overload::Resends resends_;
   Instant writes_held_since_ = kNever;
   std::vector<std::uint64_t> withheld_;  // The ids of subscribers whose output waits.
   const Connection* in_turn_ = nullptr;

@@ -75,12 +75,10 @@ void Dispatcher::tell_of_wait(Connection& link) {
   using enum resp::LoadNotice::Kind;
   Connection::Claim& claim = *link.claim;
   const Duration waited = now_ - claim.since;
-  const bool crowded = scheduler_.is_crowded(now_);
-  if (waited < overload::kHarmlessWait ||
-      !(claim.is_behind() || (crowded && claim.turn > overload::kTimePerTurn)))
-    return;
+  const bool is_one_of_many = waited >= overload::kSetAsideAfter && claim.turn > overload::kTimePerTurn;
+  if (waited < overload::kHarmlessWait || !(claim.is_behind() || is_one_of_many)) return;
   claim.hears_costs_until = now_ + kTellCostsFor;
-  tell(link, {crowded ? kWaitedInCrowd : kWaited, waited.count()});
+  tell(link, {kWaited, waited.count()});
 }
 
 void Dispatcher::note_shed_by_gateway(Connection& link, std::uint64_t count) {

@@ -74,6 +74,15 @@ class FloodTrial {
     pass(3s);
   }
 
+  // The gateway still takes these clients for a flood when their shard falls silent.
+  void outage_just_after_flood() {
+    flood(kFullPeriod / 2);
+    pass(2s);
+    cluster_.delay_requests(0, stage_.random.between(800ms, 2s));
+    silent_from_ = stage_.now() + 200ms;
+    pass(700ms);
+  }
+
   void finish() {
     for (Application& application : applications_) application.stop();
     pass(15s);
@@ -88,7 +97,9 @@ class FloodTrial {
         throw Violation{"a request overtook one that was shed", operation.value, true};
       if (!operation.reply.is_error() || operation.keyless) continue;
       if (operation.in_doubt()) throw Violation{"a write that may have run was given up", text, true};
-      if (!may_shed_ || !text.starts_with("TRYAGAIN") || !text.ends_with("is overloaded") ||
+      const bool met_silence =
+          operation.sent_at >= silent_from_ && cluster_.slots_of(0).contains(key_slot(operation.key));
+      if (!may_shed_ || met_silence || !text.starts_with("TRYAGAIN") || !text.ends_with("is overloaded") ||
           operation.kind == Operation::Kind::kNothing || operation.client == closed_loop_)
         throw Violation{"a request that must not be shed got an error",
                         fmt::format("client {}, kind {}, at {} ms: {}", operation.client,
@@ -119,6 +130,7 @@ class FloodTrial {
   std::deque<Application> applications_;
   std::optional<unsigned> closed_loop_;
   bool may_shed_ = true;
+  Instant silent_from_ = kNever;  // The first shard has by then answered all that it had read.
 };
 
 }  // namespace
@@ -128,9 +140,10 @@ Result run_flood(std::uint64_t seed, Detail detail) {
   FloodTrial trial(stage);
   Result result;
   try {
-    const std::vector plots{&FloodTrial::flood_amid_faults,    &FloodTrial::flood_amid_faults,
-                            &FloodTrial::flood_amid_faults,    &FloodTrial::outage_under_load,
-                            &FloodTrial::flood_of_exempt_user, &FloodTrial::node_sheds_writes_in_doubt};
+    const std::vector plots{&FloodTrial::flood_amid_faults,      &FloodTrial::flood_amid_faults,
+                            &FloodTrial::flood_amid_faults,      &FloodTrial::outage_under_load,
+                            &FloodTrial::flood_of_exempt_user,   &FloodTrial::node_sheds_writes_in_doubt,
+                            &FloodTrial::outage_just_after_flood};
     (trial.*stage.pick(plots))();
     trial.finish();
   } catch (const Violation& violation) {

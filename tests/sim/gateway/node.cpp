@@ -275,7 +275,7 @@ bool Node::takes_time(Connection& link) {
   if (now < busy_until_) return false;
   busy_until_ = now + time_per_request;
   tell(link, {kExempt, exempts_users ? 1 : 0});
-  if (now > link.queued_since) tell(link, {kWaitedInCrowd, (now - link.queued_since).count()});
+  if (now > link.queued_since) tell(link, {kWaited, (now - link.queued_since).count()});
   return true;
 }
 
@@ -291,7 +291,7 @@ bool Node::run(Connection& connection, const commands::Prepared& request) {
     connection.held.push_back({fmt::format("-{}\r\n", error.empty() ? "TRYAGAIN Held too long" : error)});
   } else if (stage_.now() < sheds_until && connection.largest_reply != SIZE_MAX && need.confirmed() &&
              stage_.random.chance(share_shed)) {
-    tell(connection, {resp::LoadNotice::Kind::kWaitedInCrowd, Duration(200ms).count()});
+    tell(connection, {resp::LoadNotice::Kind::kWaited, Duration(200ms).count()});
     resp::Buffer error;
     write_refusal(error, resp::Reason::kOverloaded, true);
     executor_.refused(connection, request);

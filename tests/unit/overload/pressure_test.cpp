@@ -9,9 +9,13 @@ namespace {
 
 constexpr std::string_view kGet = "*2\r\n$3\r\nGET\r\n$3\r\nkey\r\n";
 
-// A client that waits and is not served.
+// A client that waits and is not served. What it waits for has been asked again.
 struct Unserved {
-  Unserved() { pressure.note_served(now); }
+  Unserved() {
+    pressure.note_served(now);
+    pressure.note_caught_up(now);
+    pressure.note_repeated_question();
+  }
   void send(std::string_view bytes, Duration after) {
     pressure.note_input({input += bytes, received += bytes.size()}, now += after);
   }
@@ -32,22 +36,22 @@ std::string repeated(std::string_view request, std::size_t count) {
   return all;
 }
 
-TEST(Pressure, AClientThatGoesOnSendingIsFirstSuspectedAndThenAnOpenLoop) {
+TEST(Pressure, AClientThatGoesOnSendingIsFirstSuspectedAndThenAFlood) {
   Unserved client;
-  for (int i = 0; i < 19; ++i) client.send(kGet, 10ms);
+  for (int i = 0; i < 74; ++i) client.send(kGet, 10ms);
   EXPECT_TRUE(client.pressure.is_suspect(client.now));
-  EXPECT_FALSE(client.pressure.is_open_loop());
+  EXPECT_FALSE(client.pressure.is_flood());
   client.send(kGet, 10ms);
-  EXPECT_TRUE(client.pressure.is_open_loop());
+  EXPECT_TRUE(client.pressure.is_flood());
 }
 
-TEST(Pressure, OneThatFillsTheReadAheadAtItsOwnPaceIsAnOpenLoopSooner) {
+TEST(Pressure, OneThatFillsTheReadAheadAtItsOwnPaceIsAFloodSooner) {
   Unserved client;
   while (client.input.size() <= kReadAhead) client.send(repeated(kGet, 5000), 3ms);
-  EXPECT_TRUE(client.pressure.is_open_loop());
+  EXPECT_TRUE(client.pressure.is_flood());
 }
 
-TEST(Pressure, AClosedLoopIsNoOpenLoopHoweverSlowlyItRefills) {
+TEST(Pressure, AClosedLoopIsNoFloodHoweverSlowlyItRefills) {
   Unserved client;
   client.send(repeated(kGet, 20), 0ms);
   for (int round = 0; round < 10; ++round) {
@@ -57,12 +61,12 @@ TEST(Pressure, AClosedLoopIsNoOpenLoopHoweverSlowlyItRefills) {
   }
 }
 
-TEST(Pressure, AStreamIsNoOpenLoopHoweverSlowlyItComes) {
+TEST(Pressure, AStreamIsNoFloodHoweverSlowlyItComes) {
   const std::string aligned = "*2\r\n$3\r\nGET\r\n$12\r\n0123456789ab\r\n";  // Its blocks end with requests.
   for (const std::string& stream : {repeated(kGet, 60'000), repeated(aligned, 60'000)}) {
     Unserved client;
     for (std::size_t at = 0; at <= kReadAhead; at += 16 << 10) client.send(stream.substr(at, 16 << 10), 20ms);
-    EXPECT_FALSE(client.pressure.is_open_loop());
+    EXPECT_FALSE(client.pressure.is_flood());
   }
 }
 
@@ -74,13 +78,13 @@ TEST(Pressure, NorIsOneThatIsCutBeforeEachValue) {
 
 TEST(Pressure, TheFindingLastsWhileItIsUnreadAndLapsesOnceItIsServed) {
   Unserved client;
-  for (int i = 0; i < 20; ++i) client.send(kGet, 10ms);
+  for (int i = 0; i < 75; ++i) client.send(kGet, 10ms);
   client.now += 60s;
   client.serve();
-  EXPECT_TRUE(client.pressure.is_open_loop());
+  EXPECT_TRUE(client.pressure.is_flood());
   client.now += 4s;
   client.serve();
-  EXPECT_FALSE(client.pressure.is_open_loop());
+  EXPECT_FALSE(client.pressure.is_flood());
 }
 
 }  // namespace

@@ -1,10 +1,14 @@
 // A model of one thread and its clients, in simulated time.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 #include <string>
 
 #include "base/random.h"
+#include "commands/families.h"
+#include "commands/table.h"
 #include "overload/input_claim.h"
 
 namespace quorate::overload {
@@ -16,11 +20,28 @@ struct Habit {
   double load = 0;        // For an open loop, the share of the thread that it asks for.
   std::size_t depth = 0;  // For a closed loop.
   Claim::Kind kind = Claim::Kind::kClient;
+  int retries = 2;  // An open loop sends a request again after each timeout.
+  Duration timeout = 1s;
+  std::string_view command = "INCR";
+  // Unless it is 0, all clients with this habit share so many keys, which they take at random or in a cycle.
+  std::uint64_t keys = 0;
+  bool cycles = false;
+};
+
+struct ModelRequest {
+  Instant at;
+  std::uint64_t key;
+  std::uint64_t position;
+  std::size_t bytes;
+  int retries;
 };
 
 struct ModelClient : InputClaim {
   Habit habit;
-  std::deque<Instant> requests;
+  std::deque<ModelRequest> requests;
+  std::deque<ModelRequest> timed;
+  std::string input;
+  std::size_t served_bytes = 0;
   Instant next_request = kNever;
   std::uint64_t position = 0;  // Each request counts as a byte.
   std::size_t refused = 0;
@@ -64,15 +85,34 @@ class ModelThread {
   Duration gap(const Habit& habit) {
     return random_.between(0us, std::chrono::round<Duration>(2 * habit.cost / habit.load));
   }
+  std::uint64_t next_key(const Habit& habit) {
+    return habit.keys == 0 ? ~++last_key_
+           : habit.cycles  ? ++last_key_ % habit.keys
+                           : random_.below(habit.keys);
+  }
+  static void send(ModelClient& client, Instant at, std::uint64_t key, int retries) {
+    const std::string request = fmt::format("{} k{}\r\n", client.habit.command, key);
+    client.input += request;
+    client.requests.push_back({at, key, client.position + client.requests.size(), request.size(), retries});
+    if (retries > 0) client.timed.push_back(client.requests.back());
+  }
   void read(ModelClient& client) {
+    const Habit& habit = client.habit;
     const std::size_t before = client.requests.size();
-    for (; client.next_request <= now; client.next_request += gap(client.habit))
-      client.requests.push_back(client.next_request);
-    while (client.requests.size() < client.habit.depth) client.requests.push_back(now);
+    for (; client.next_request <= now; client.next_request += gap(habit))
+      send(client, client.next_request, next_key(habit), habit.retries);
+    for (; !client.timed.empty() && now > client.timed.front().at + habit.timeout; client.timed.pop_front()) {
+      const ModelRequest& old = client.timed.front();
+      if (old.position >= client.position) send(client, now, old.key, old.retries - 1);
+    }
+    while (client.requests.size() < habit.depth) send(client, now, next_key(habit), 0);
     if (client.requests.size() == before) return;
-    if (!client.is_waiting()) return join(client, false);
-    client.pressure.note_input({"PING\r\n", client.position + client.requests.size(), client.requests.size()},
-                               now);
+    if (client.is_waiting()) {
+      client.pressure.note_input(
+          {"PING\r\n", client.position + client.requests.size(), client.requests.size()}, now);
+    }
+    resends_.scan(client, habit.user, std::string_view(client.input).substr(client.served_bytes), now);
+    if (!client.is_waiting()) join(client, false);
   }
   void join(ModelClient& client, bool unfinished) {
     client.unfinished = unfinished;
@@ -89,14 +129,19 @@ class ModelThread {
       const bool shed = client.sheds(client.position++);
       now += shed ? 2us : client.habit.cost;
       client.refused += shed ? 1 : 0;
-      client.longest_wait = std::max(client.longest_wait, now - client.requests.front());
-      if (!shed && now < client.requests.front() + 1s) client.useful += client.habit.cost;
+      client.longest_wait = std::max(client.longest_wait, now - client.requests.front().at);
+      client.served_bytes += client.requests.front().bytes;
+      client.cursor.advance(client.requests.front().bytes, now);
+      if (!shed && now < client.requests.front().at + 1s) client.useful += client.habit.cost;
     }
     scheduler.charge(client, now - began);
     if (!client.requests.empty()) join(client, true);
   }
 
+  const commands::Table table_{commands::builtin_families()};
+  Resends resends_{table_};
   Random random_{1};
+  std::uint64_t last_key_ = 0;
 };
 
 TEST(Scheduler, AFloodLeavesNineTenthsUsefulAndIsSoonOver) {
@@ -104,7 +149,7 @@ TEST(Scheduler, AFloodLeavesNineTenthsUsefulAndIsSoonOver) {
     for (const double factor : {1.5, 5.0}) {
       SCOPED_TRACE(testing::Message() << cost.count() << " us, x" << factor);
       ModelThread thread;
-      thread.add({.cost = cost, .load = factor / 64}, 64);
+      thread.add({.cost = cost, .load = factor / 64, .retries = 0, .command = "GET", .keys = 100}, 64);
       EXPECT_GT(thread.run(8s), 0.9);
       for (ModelClient& client : thread.clients) client.habit.load = 0.5 / 64;
       thread.run(cost < 1ms && factor > 2 ? 8s : 2s);  // The model's sockets hold any backlog.
@@ -143,23 +188,69 @@ TEST(Scheduler, ClosedLoopsWaitAlikeAndAreNotRefused) {
   for (const ModelClient& client : thread.clients) EXPECT_GE(client.useful, 14ms);
 }
 
-TEST(Scheduler, AFewOpenLoopsAndExemptOnesAreNotRefused) {
+TEST(Scheduler, AFloodIsShedHoweverFewOrManyItsConnections) {
+  for (const int count : {1, 2, 8, 64}) {
+    for (const Duration timeout : {300ms, 1000ms, 3000ms}) {
+      for (const std::string_view command : {"INCR", "GET"}) {
+        ModelThread thread;
+        thread.add({.load = 3.0 / count, .timeout = timeout, .command = command}, count);
+        thread.run(timeout + 2s);
+        EXPECT_GT(thread.run(3s), 0.9) << count << " clients, " << timeout.count() << " us, " << command;
+        EXPECT_GT(thread.refused(), 0);
+      }
+    }
+  }
+}
+
+TEST(Scheduler, AFloodOfHotReadsIsShedThoughItNeverRetries) {
+  for (const std::uint64_t keys : {1, 500}) {
+    ModelThread thread;
+    thread.add({.load = 3.0 / 8, .retries = 0, .command = "GET", .keys = keys}, 8);
+    EXPECT_GT(thread.run(5s), 0.9);
+    thread.run(1s);
+    for (const ModelClient& client : thread.clients) EXPECT_LT(client.longest_wait, 1s);
+  }
+}
+
+TEST(Scheduler, LoadersThatPaceThemselvesAreNotRefusedWhateverTheyRepeat) {
+  for (const int count : {1, 8, 40}) {
+    for (const double load : {1.2, 3.0, 10.0}) {
+      for (const std::uint64_t keys : {0, 1, 100, 500, 2000, 20'000}) {
+        for (const bool cycles : {false, true}) {
+          ModelThread thread;
+          thread.add({.load = load / count, .retries = 0, .keys = keys, .cycles = cycles}, count);
+          thread.run(9s);
+          EXPECT_EQ(thread.refused(), 0) << count << " at " << load << ", " << keys << " keys, " << cycles;
+        }
+      }
+    }
+  }
+}
+
+TEST(Scheduler, LoadersAndExemptClientsAreNotRefusedAmidAFloodOfTheirUser) {
   ModelThread thread;
-  thread.add({.load = 0.3}, 12);
+  thread.add({.load = 0.3}, 8);
   thread.run(3s);
-  EXPECT_EQ(thread.refused(), 0);
-  const ModelClient& exempt = thread.add({.load = 1, .kind = Claim::Kind::kExempt});
-  thread.add({.load = 0.3}, 12);
-  thread.run(3s);
-  EXPECT_GT(thread.refused(), 0);
-  EXPECT_EQ(exempt.refused, 0);
+  const std::array others{&thread.add({.load = 0.3, .retries = 0}),
+                          &thread.add({.load = 0.3, .retries = 0, .keys = 1}),
+                          &thread.add({.load = 0.3, .retries = 0, .keys = 300}),
+                          &thread.add({.load = 0.3, .retries = 0, .command = "GET"}),
+                          &thread.add({.load = 1, .kind = Claim::Kind::kExempt})};
+  thread.add({.load = 0.3}, 8);
+  const std::size_t before = thread.refused();
+  thread.run(9s);
+  EXPECT_GT(thread.refused(), before);
+  for (const ModelClient* const client : others) {
+    EXPECT_EQ(client->refused, 0);
+    EXPECT_GT(client->position, 4);
+  }
 }
 
 TEST(Scheduler, TheBacklogOfAnOutageIsNotRefusedWhileItShrinks) {
   for (const bool excused : {true, false}) {
     ModelThread thread;
-    thread.add({.cost = 200us, .load = 0.4 / 20}, 20);
-    thread.add({.cost = 200us, .load = 0.4 / 100}, 100);
+    thread.add({.cost = 200us, .load = 0.4 / 20, .retries = 0, .command = "GET", .keys = 9}, 20);
+    thread.add({.cost = 200us, .load = 0.4 / 100, .retries = 0, .command = "GET", .keys = 9}, 100);
     thread.now += 1500ms;
     if (excused) thread.scheduler.excuse(thread.now);
     thread.run(10s);
