@@ -8,6 +8,22 @@ One machine showed a second death costing under a second at 4 GB, but its disk c
 
 The smallest cluster for that has twelve servers of the largest size, which is 8 cores and 32 GiB, for three shards and three spares in seven racks, and two generators.
 
+The build was f099fc9f. The machines are virtual, differ in speed by a factor of two or more, and are joined by a software tunnel with a round trip of 3 ms. Each had 24 GB of free disk, and that set the size: **the shards reached 12 GB of keys and values, or 12.8 GiB of memory, and then refused writes for lack of disk.** Each figure is one run, under 11,000 checked ops/s a shard. No write was lost, and no answer was wrong.
+
+| | Result | Target |
+| --- | --- | --- |
+| A rack is killed | Writes stop for 83 ms | |
+| 8 s later, the primary of a shard that had lost a replica is killed | Writes stop for 383 ms | 1 s |
+| The urgent full copy that follows | 76 s, or 0.16 GB/s. The p99 of writes was 14 to 20 ms during it, and 23 ms before the faults | 0.5 GB/s: **missed** |
+| From a restart after every node was killed, with rings and caches dropped, to each shard's take-over | 21, 24 and 60 s, or 1.8, 2.0 and 5.0 s a GB | 2 s a GB: **missed** by one shard |
+| A rolling restart of seven racks on the same build, two of which held only spares | 290 s, with no failed request, and no gap in writes over 84 ms. Three full copies began and were called off | 5 minutes at 17 GB with no full copy: **missed** |
+
+The load ended just before the slowest shard was back from the restart, so that shard's keys were not read back in that run.
+
+- **One slow machine set the last two rows.** It loaded in 60 s where the others took 15 to 24, and its rack took 107 s of the rolling restart. After a power cut, a shard waits for a copy that is still loading, since that copy's log is better evidence than two trusted ones. That rule stays. The same machine answered in 17 ms where its peer took 4, so it was dropped as slow three times, and each time a spare began a full copy that was thrown away when the machine was admitted again.
+- **The receiver's data thread was full during copies,** with 60% of its time in the kernel, much of it waking other threads, and 19% in `memmove`. The cause was not traced. The link's own speed was not measured.
+- **A disk counts as full early.** A node wants room for 1.25 times its uncompressed data, though its snapshots took half of that, and it does not count what a running snapshot has already written. So writes were refused with 10 to 16 GB free. The manual asks for four times `maxmemory`, and these machines had twice their data.
+
 ## 2. A rack's loss at 560 and 1,540 nodes
 
 An earlier prototype won on one machine and lost on real ones, and 1,500 nodes saturate one machine's 32 cores in a failover. **With 20 nodes on each four-core server, what does the loss of a rack or a zone cost with the coordinator? And how long do healthy hosts stall?** The second answer decides whether the wait for one silent host may be shortened.

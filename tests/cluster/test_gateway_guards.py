@@ -9,7 +9,7 @@ import pytest
 from harness import Connection, wait_until
 from harness.network import private_network
 
-OUTSIDE = "10.77.0.1"
+OUTSIDE = "10.213.0.1"
 
 
 @pytest.fixture
