@@ -29,3 +29,7 @@ The load ended just before the slowest shard was back from the restart, so that 
 An earlier prototype won on one machine and lost on real ones, and 1,500 nodes saturate one machine's 32 cores in a failover. **With 20 nodes on each four-core server, what does the loss of a rack or a zone cost with the coordinator? And how long do healthy hosts stall?** The second answer decides whether the wait for one silent host may be shortened.
 
 That takes 28 servers, and then 77, with two generators and an observer.
+
+## 3. The peak's load on each shard, through gateways
+
+One machine carries the peak's 11,000 ops/s for only a few shards, and cuts no real network. **With that load on every shard, through gateways, does any request fail when a rack is killed, paused or cut off?** A third of Tollgate's fleet can say so, on the machines of the second question: 49 servers with four nodes each, and 28 generators with a gateway each.
