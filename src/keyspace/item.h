@@ -53,7 +53,8 @@ class Item {
   bool boxed() const { return (header() & kBoxed) != 0; }
   std::string_view payload() const { return {bytes() + key_offset() + key_size(), payload_size()}; }
   char* payload_data() { return const_cast<char*>(payload().data()); }
-  // Only for a boxed item. The object stays where it is until its key is deleted or replaced.
+  // Only for a boxed item. The object stays where it is until the Defragmenter's next step, or until its key
+  // is deleted or replaced.
   Object& object() const { return *load<Object*>(payload().data()); }
   // The value as T, if it has that type, for types that are always boxed and name themselves in T::kType.
   template <typename T>

@@ -15,6 +15,9 @@
 
 namespace quorate::keyspace {
 
+class Mover;
+using MoveCursor = __uint128_t;  // Wide enough for a stream's id.
+
 // Describes a value, in steps, as effects that rebuild it from an empty one.
 class Walk {
  public:
@@ -53,6 +56,12 @@ class Object : public Counted {
   // and subtracts those freed, stopping at zero. Returns true when what is left is quick to destroy.
   virtual bool free_step(std::size_t& budget) = 0;
 
+  // For the Defragmenter. The first moves some of the value's blocks, from `cursor` on, and returns the next
+  // cursor, or zero after the last. The value may change between calls, and some blocks may then be missed.
+  virtual MoveCursor relocate(Mover& mover, MoveCursor cursor) = 0;
+  // A new object with this one's value. This one is then fit only to be destroyed.
+  virtual std::unique_ptr<Object> move_out() = 0;
+
   // Prefetches the next link on the way to the member whose name has this hash_key, and returns whether
   // another follows. Steps count from zero. See prefetcher.h.
   virtual bool warm(unsigned /*step*/, std::uint64_t /*name_hash*/) const { return false; }
@@ -61,6 +70,9 @@ class Object : public Counted {
   virtual UnixMillis next_deadline() const { return kNoDeadline; }
   // Removes up to `limit` parts whose deadline has passed. Returns true if the value is left empty.
   virtual bool expire_parts(UnixMillis /*now*/, std::size_t /*limit*/, Recorder /*out*/) { return false; }
+
+ protected:
+  Object(Object&&) = default;
 };
 
 // An empty value of the type, or null if there is no such type.

@@ -223,6 +223,8 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     for (KeySet& owed : owed_) owed.erase(key);
   }
 
+  bool reads(const Object& object) const override { return &object == walking_.object; }
+
   // The stream tells what became of a value that leaves, so its walk can stop.
   void object_leaving(const Object& object) override {
     if (&object == walking_.object) abandon_walk();

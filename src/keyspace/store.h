@@ -1,6 +1,7 @@
 // Holds the items of every slot. It knows no time and records no effects: commands reach it through Keyspace.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -40,6 +41,8 @@ class Store {
   class Observer {
    public:
     virtual ~Observer() = default;
+    // Between its steps, so that the object must not move.
+    virtual bool reads(const Object& /*object*/) const { return false; }
     virtual void object_leaving(const Object& object) = 0;
     virtual void slot_leaving(Slot slot) = 0;
     // The key's value has changed in a way that no effect tells.
@@ -92,6 +95,9 @@ class Store {
   void free_in_pace();
   bool has_garbage() const { return !dead_objects_.empty() || !dead_tables_.empty(); }
 
+  bool is_being_read(const Object& object) const {
+    return std::ranges::any_of(observers_, [&](const Observer* observer) { return observer->reads(object); });
+  }
   void add_observer(Observer* observer) { observers_.push_back(observer); }
   void remove_observer(Observer* observer) { std::erase(observers_, observer); }
 

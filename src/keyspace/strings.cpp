@@ -1,5 +1,7 @@
 #include "keyspace/strings.h"
 
+#include "keyspace/heap/mover.h"
+
 namespace quorate::keyspace {
 namespace {
 
@@ -46,6 +48,10 @@ class LongString final : public Object {
     return true;
   }
 
+  MoveCursor relocate(Mover& mover, MoveCursor /*cursor*/) override {
+    return mover.move_if_leaving(value_), 0;
+  }
+  std::unique_ptr<Object> move_out() override { return std::make_unique<LongString>(std::move(*this)); }
   bool free_step(std::size_t& /*budget*/) override { return true; }
 
  private:

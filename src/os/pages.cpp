@@ -122,6 +122,8 @@ void release_pages(void* start, std::size_t size) {
   // Otherwise the kernel would in time fill the gap, to make a huge page again.
   char* const run = static_cast<char*>(start) - std::bit_cast<std::uintptr_t>(start) % kHugePageBytes;
   ::madvise(run, kHugePageBytes, MADV_NOHUGEPAGE);
+  // This splits a huge page now. The kernel would otherwise keep all of it until memory runs out.
+  ::madvise(start, kSmallPageBytes, MADV_COLD);
   ::madvise(start, size, MADV_DONTNEED);
 }
 

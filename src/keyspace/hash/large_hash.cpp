@@ -1,5 +1,6 @@
 #include "keyspace/hash/large_hash.h"
 
+#include "keyspace/heap/mover.h"
 #include "keyspace/scan_walk.h"
 #include "keyspace/undo.h"
 
@@ -98,6 +99,15 @@ bool LargeHash::expire_parts(UnixMillis now, std::size_t limit, Recorder out) {
     erase(field.name);
   }
   return fields_.empty();
+}
+
+MoveCursor LargeHash::relocate(Mover& mover, MoveCursor cursor) {
+  return mover.move_table(fields_, cursor, [&](Item* item) {
+    const bool expires = deadlines_.erase({item->deadline(), item}) != 0;
+    item = mover.move(item, item->size());
+    if (expires) deadlines_.emplace(item->deadline(), item);
+    return item;
+  });
 }
 
 }  // namespace quorate::keyspace

@@ -12,6 +12,8 @@ namespace quorate::keyspace {
 
 class LargeHash final : public Object {
  public:
+  LargeHash() = default;
+  LargeHash(LargeHash&&) = default;
   ~LargeHash() override { fields_.drain(Item::destroy); }
 
   std::size_t size() const { return fields_.size(); }
@@ -40,6 +42,8 @@ class LargeHash final : public Object {
   bool warm(unsigned step, std::uint64_t name_hash) const override { return fields_.warm(step, name_hash); }
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
+  MoveCursor relocate(Mover& mover, MoveCursor cursor) override;
+  std::unique_ptr<Object> move_out() override { return std::make_unique<LargeHash>(std::move(*this)); }
   bool free_step(std::size_t& budget) override;
   UnixMillis next_deadline() const override {
     return deadlines_.empty() ? kNoDeadline : deadlines_.begin()->first;

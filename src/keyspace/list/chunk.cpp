@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "keyspace/heap/mover.h"
 #include "keyspace/memory.h"
 
 namespace quorate::keyspace {
@@ -70,6 +71,12 @@ char* Chunk::splice(std::size_t from, std::size_t to, std::size_t room) {
   }
   size_ = size;
   return data() + from;
+}
+
+void Chunk::relocate(Mover& mover) {
+  mover.worked();
+  if (mover.leaving(block_) && block_->references == 1)
+    block_ = mover.move(block_, sizeof(Block) + block_->capacity);
 }
 
 }  // namespace quorate::keyspace

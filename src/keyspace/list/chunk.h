@@ -11,6 +11,8 @@
 
 namespace quorate::keyspace {
 
+class Mover;
+
 // An element is framed by its length on both sides, so it can be read in either direction: one byte, or from
 // kLongMark up that mark on the outside and four bytes within. Offsets count bytes from the first frame.
 // The reference count is not atomic, so all copies stay on one thread.
@@ -52,6 +54,7 @@ class Chunk {
   void erase(std::size_t from, std::size_t to, std::uint32_t count);
   // Adds `count` elements, those between two offsets of another chunk.
   void append(const Chunk& other, std::size_t from, std::size_t to, std::uint32_t count);
+  void relocate(Mover& mover);  // Unless it is shared.
 
  private:
   static constexpr std::size_t kLongMark = 255;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "keyspace/heap/mover.h"
 #include "keyspace/work.h"
 
 namespace quorate::keyspace {
@@ -184,6 +185,15 @@ void ChunkList::merge_small_chunks(std::size_t first_slot, std::size_t last_slot
     }
   }
   slots_.erase(slots_.begin() + kept, slots_.begin() + last_slot + 1);
+}
+
+std::size_t ChunkList::relocate(Mover& mover, std::size_t cursor) {
+  if (cursor == 0 && slots_.capacity() > 1 && mover.leaving(slots_.data())) slots_ = decltype(slots_)(slots_);
+  for (cursor = std::max(cursor, first_); cursor < slots_.size();) {
+    slots_[cursor++].relocate(mover);
+    if (mover.tired() && cursor < slots_.size()) return cursor;
+  }
+  return 0;
 }
 
 }  // namespace quorate::keyspace

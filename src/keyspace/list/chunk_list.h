@@ -74,6 +74,7 @@ class ChunkList {
       std::string_view element, End from, std::size_t limit,
       absl::FunctionRef<void(std::size_t)> removing = [](std::size_t) {});
 
+  std::size_t relocate(Mover& mover, std::size_t cursor);  // As Object::relocate.
   // Frees chunks as Object::free_step does.
   bool dismantle(std::size_t& budget);
 

@@ -37,6 +37,8 @@ class List final : public Object {
   bool warm(unsigned step, std::uint64_t) const override { return elements_.warm(step); }
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
+  MoveCursor relocate(Mover& mover, MoveCursor cursor) override { return elements_.relocate(mover, cursor); }
+  std::unique_ptr<Object> move_out() override { return std::make_unique<List>(std::move(*this)); }
   bool free_step(std::size_t& budget) override { return elements_.dismantle(budget); }
 
  private:

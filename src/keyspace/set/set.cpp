@@ -1,5 +1,6 @@
 #include "keyspace/set/set.h"
 
+#include "keyspace/heap/mover.h"
 #include "keyspace/scan_walk.h"
 #include "keyspace/undo.h"
 
@@ -111,6 +112,13 @@ bool Set::remove(std::string_view name) {
   packed_.erase(offset, 1 + name.size());
   --packed_count_;
   return true;
+}
+
+MoveCursor Set::relocate(Mover& mover, MoveCursor cursor) {
+  if (!large_) return mover.move_if_leaving(packed_), 0;
+  if (mover.leaving(large_.get())) large_ = std::make_unique<Large>(std::move(*large_));
+  return mover.move_table(large_->members, cursor,
+                          [&](Member* member) { return mover.move(member, member->bytes()); });
 }
 
 }  // namespace quorate::keyspace

@@ -17,6 +17,8 @@ class Set final : public Object {
   static constexpr std::size_t kMaxPacked = 128;
   static constexpr std::size_t kMaxPackedName = 64;
 
+  Set() = default;
+  Set(Set&&) = default;
   ~Set() override;
 
   std::size_t size() const { return large_ ? large_->members.size() : packed_count_; }
@@ -47,6 +49,8 @@ class Set final : public Object {
   bool warm(unsigned step, std::uint64_t name_hash) const override;
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
+  MoveCursor relocate(Mover& mover, MoveCursor cursor) override;
+  std::unique_ptr<Object> move_out() override { return std::make_unique<Set>(std::move(*this)); }
   bool free_step(std::size_t& budget) override;
 
  private:

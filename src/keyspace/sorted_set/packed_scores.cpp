@@ -5,6 +5,7 @@
 
 #include <xxhash.h>
 
+#include "keyspace/heap/mover.h"
 #include "keyspace/memory.h"
 
 namespace quorate::keyspace {
@@ -114,6 +115,10 @@ void PackedScores::move(unsigned from, unsigned to) {
   move_item(scores_, from, to);
   move_item(offsets(), from, to);
   move_item(tags(), from, to);
+}
+
+void PackedScores::relocate(Mover& mover) {
+  if (count_ > 0 && mover.leaving(scores_)) scores_ = mover.move(scores_, bytes());
 }
 
 }  // namespace quorate::keyspace

@@ -11,6 +11,8 @@
 
 namespace quorate::keyspace {
 
+class Mover;
+
 // Three parallel arrays in rank order (scores, where each name is, and a byte of each name's hash) and then
 // the names, each after its length, in no order. Changing a score moves no name.
 class PackedScores {
@@ -45,6 +47,7 @@ class PackedScores {
   void set_score(unsigned rank, double score);
   void erase(unsigned rank);
   void clear();
+  void relocate(Mover& mover);
 
  private:
   static constexpr std::size_t kArrayBytes = sizeof(double) + sizeof(std::uint16_t) + 1;

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "keyspace/heap/mover.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -300,6 +301,26 @@ bool ScoreTree::free_under(Node* node, unsigned level, std::size_t& budget) {
   }
   delete branch;
   return true;
+}
+
+std::size_t ScoreTree::relocate(Mover& mover, std::size_t rank) {
+  Node** link = &root_;
+  std::size_t within = rank;
+  for (unsigned level = height_; level > 0; --level) {
+    if (mover.leaving(*link)) *link = mover.move(*link, sizeof(Branch));
+    auto* branch = static_cast<Branch*>(*link);
+    unsigned child = 0;
+    while (child + 1 < branch->count && within >= branch->sizes[child]) within -= branch->sizes[child++];
+    link = &branch->children[child];
+  }
+  mover.worked();
+  if (mover.leaving(*link)) {
+    Leaf* const leaf = mover.move(static_cast<Leaf*>(*link), sizeof(Leaf));
+    if (leaf->previous != nullptr) leaf->previous->next = leaf;
+    if (leaf->next != nullptr) leaf->next->previous = leaf;
+    *link = leaf;
+  }
+  return rank - within + (*link)->count;
 }
 
 }  // namespace quorate::keyspace

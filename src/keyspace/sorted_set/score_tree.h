@@ -14,6 +14,8 @@
 
 namespace quorate::keyspace {
 
+class Mover;
+
 // A score and the name that follows it in the same allocation.
 struct ScoredMember {
   double score;
@@ -52,7 +54,8 @@ class ScoreTree {
 
   // A tree starts unbuilt, and then only build() and clear() may be called.
   ScoreTree() = default;
-  ScoreTree(const ScoreTree&) = delete;
+  ScoreTree(ScoreTree&& other) noexcept
+      : root_(std::exchange(other.root_, nullptr)), height_(other.height_) {}
   ScoreTree& operator=(const ScoreTree&) = delete;
   ~ScoreTree() { clear(); }
 
@@ -89,6 +92,8 @@ class ScoreTree {
     }
   }
 
+  // Moves the nodes on the way to that rank, if they are leaving. Returns the first rank of the next leaf.
+  std::size_t relocate(Mover& mover, std::size_t rank);
   // Frees nodes as Object::free_step does. Afterwards the tree can only be destroyed.
   bool dismantle(std::size_t& budget);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <vector>
 
+#include "keyspace/heap/mover.h"
 #include "keyspace/scan_walk.h"
 #include "keyspace/undo.h"
 
@@ -171,6 +172,32 @@ bool SortedSet::remove(std::string_view name) {
   large()->member_bytes -= member->bytes();
   ScoredMember::destroy(member);
   return true;
+}
+
+// The cursor counts the table's buckets, and after them the tree's ranks.
+MoveCursor SortedSet::relocate(Mover& mover, MoveCursor cursor) {
+  if (!large()) return packed().relocate(mover), 0;
+  ScoreTree& tree = large()->order;
+  const std::size_t buckets = large()->members.bucket_count();
+  if (cursor < buckets) {
+    cursor = mover.move_table(large()->members, cursor, [&](ScoredMember* member) {
+      constexpr std::size_t kWorkInTree = 4;
+      if (!tree.built()) return mover.move(member, member->bytes());
+      mover.worked(kWorkInTree);
+      tree.erase(member);
+      member = mover.move(member, member->bytes());
+      tree.insert(member);
+      return member;
+    });
+    if (cursor != 0) return cursor;
+    cursor = buckets;
+  }
+  std::size_t rank = cursor - buckets;
+  while (tree.built() && rank < size()) {
+    if (mover.tired()) return buckets + rank;
+    rank = tree.relocate(mover, rank);
+  }
+  return 0;
 }
 
 }  // namespace quorate::keyspace

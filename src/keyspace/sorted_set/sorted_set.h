@@ -72,6 +72,8 @@ class SortedSet final : public Object {
     unsigned packed_rank = 0;
   };
 
+  SortedSet() = default;
+  SortedSet(SortedSet&&) = default;
   ~SortedSet() override;
 
   std::size_t size() const { return large() ? large()->members.size() : packed().size(); }
@@ -129,6 +131,8 @@ class SortedSet final : public Object {
   bool warm(unsigned step, std::uint64_t name_hash) const override;
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
+  MoveCursor relocate(Mover& mover, MoveCursor cursor) override;
+  std::unique_ptr<Object> move_out() override { return std::make_unique<SortedSet>(std::move(*this)); }
   bool free_step(std::size_t& budget) override;
 
  private:

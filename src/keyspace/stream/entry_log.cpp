@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "keyspace/heap/mover.h"
+
 namespace quorate::keyspace {
 namespace {
 
@@ -207,6 +209,17 @@ void EntryLog::drop(Blocks::iterator block) {
   size_ -= block->second.count;
   bytes_ -= block->second.bytes.size();
   blocks_.erase(block);
+}
+
+MoveCursor EntryLog::relocate(Mover& mover, MoveCursor cursor) {
+  auto block =
+      blocks_.lower_bound({static_cast<std::uint64_t>(cursor >> 64), static_cast<std::uint64_t>(cursor)});
+  while (block != blocks_.end()) {
+    mover.move_if_leaving(block->second.bytes);
+    if (++block != blocks_.end() && mover.tired())
+      return MoveCursor{block->first.millis} << 64 | block->first.sequence;
+  }
+  return 0;
 }
 
 }  // namespace quorate::keyspace

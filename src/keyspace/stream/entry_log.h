@@ -9,6 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "keyspace/memory.h"
+#include "keyspace/object.h"
 #include "keyspace/stream/stream_id.h"
 
 namespace quorate::keyspace {
@@ -63,6 +64,7 @@ class EntryLog {
   // Moves the blocks that end by `id` to a log that has no entry among theirs.
   void pass_blocks_through(StreamId id, EntryLog& to);
   bool has_block_through(StreamId id) const { return size_ > 0 && blocks_.begin()->second.last <= id; }
+  MoveCursor relocate(Mover& mover, MoveCursor cursor);  // As Object::relocate.
   // Frees blocks as Object::free_step does.
   bool dismantle(std::size_t& budget);
 

@@ -80,6 +80,8 @@ class Stream final : public Object {
   bool apply(EffectCode code, ByteReader& operands) override;
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
+  MoveCursor relocate(Mover& mover, MoveCursor cursor) override { return entries_.relocate(mover, cursor); }
+  std::unique_ptr<Object> move_out() override { return std::make_unique<Stream>(std::move(*this)); }
   bool free_step(std::size_t& budget) override;
 
  private:

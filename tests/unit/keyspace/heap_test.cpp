@@ -118,8 +118,10 @@ TEST(Defragmenter, ComesToRestAmongBlocksThatCannotMove) {
   with_fresh_heap([] {
     HeapNode node;
     const std::string value(200, 'v');
+    std::vector<Bytes> unknown;
     for (int number = 0; number < 80000; ++number) {
       node.set(number, value.size());
+      if (number % 20 == 0) unknown.emplace_back(value);
       if (number % 20 == 0) Hash(node.db, "pinned").set({std::to_string(number), value});
     }
     for (int number = 0; number < 80000; ++number) {
