@@ -23,7 +23,7 @@ include(cmake/unity.cmake)
 include(cmake/layer.cmake)
 
 # Each layer depends only on those before it.
-foreach(layer base os resp rdb sessions messaging net client replication cluster serving keyspace commands overload storage gateway node tools check drill cli)
+foreach(layer base os memory resp rdb sessions messaging net client replication cluster serving keyspace commands overload storage gateway node tools check drill cli)
   add_subdirectory(src/${layer})
 endforeach()
 

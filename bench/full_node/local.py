@@ -62,16 +62,20 @@ class LocalShard(Shard):
         self.wait_in_sync()
 
     def lose_two(self) -> None:
-        """Spares take the replicas' places, and one of them is the logger meanwhile. The others are for the votes."""
-        self.cluster.start([self.add_node(rack) for rack in "defg"])
-        wait_until(lambda: len(self.cluster.status()["roll"]["seats"]) >= 5, "more voters", PATIENCE)
+        """A spare is the logger while it takes a full copy."""
+        cluster, (first, second) = self.cluster, self.cluster.replicas()
+        first.kill()
+        first.wipe()
+        cluster.start([spare := self.add_node("d")])
+        (obstacle := spare.dir / "snapshot.new").mkdir()  # So that the copy cannot end too soon.
+        wait_until(lambda: first.id not in cluster.status()["roll"]["seats"], "a new voter", PATIENCE)
+        second.kill()
+        wait_until(lambda: cluster.shard()["logger"], "a logger", PATIENCE)
+        obstacle.rmdir()
+        wait_until(lambda: spare in cluster.copies(), "a second copy", PATIENCE)
+        second.start()
         self.wait_in_sync()
-        self.cluster.kill(lost := self.cluster.replicas())
-        for node in lost:
-            node.wipe()
-        wait_until(lambda: len(set(self.cluster.copies()) - set(lost)) == 3, "three copies", PATIENCE)
-        self.counts["had a logger"] = "logger" in self.cluster.primary().log()
-        self.addresses = [node.address for node in self.cluster.copies()]
+        self.addresses = [node.address for node in cluster.copies()]
 
     def pause(self) -> None:
         node = self.cluster.replicas()[0]

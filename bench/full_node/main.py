@@ -50,7 +50,8 @@ def strain(shard: Shard, name: str, argument: str, clients: int) -> None:
         "huge": shard.ask_for_much,
         "write": write,
     }
-    if isinstance(local := shard, LocalShard):
+    if isinstance(shard, LocalShard):
+        local: LocalShard = shard
         strains |= {
             "copy": lambda: local.restart(empty=True),
             "logger": local.lose_two,
@@ -79,6 +80,12 @@ def run(shard: Shard, folder: Path, options: argparse.Namespace) -> int:
             counts = ", ".join(f"{count} {what}" for what, count in shard.counts.items())
             took = f"{time.monotonic() - start:4.0f} s, data at {shard.fullness():.0%} of maxmemory"
             print(f"{time.strftime('%T')} {step:18} {took}; {counts}", flush=True)
+            if parts := shard.budget():
+                print(
+                    "    at the end:",
+                    ", ".join(f"{part} {size >> 20}" for part, size in parts.items()),
+                    "MiB",
+                )
             for peak in peaks:
                 over |= sum(peak.use.values()) > peak.limit
                 if peak.who != "gateway" or name == "gateway":
@@ -100,7 +107,7 @@ def watch(command: list[str]) -> int:
                 while time.monotonic() < end:
                     samples.append(usage.of_machine(node.pid))
                     time.sleep(0.02)
-            worst = max(samples, key=lambda sample: sum(sample.values()), default={})
+            worst: usage.Usage = max(samples, key=lambda sample: sum(sample.values()), default={})
             print(time.strftime("%T"), "peak", usage.describe(worst, limit), flush=True)
     print(time.strftime("%T"), f"The node ended with status {node.returncode}")
     return int(node.returncode != 0)
@@ -123,12 +130,12 @@ def main() -> int:
     options = parser.parse_args()
     if options.mode == "watch":
         return watch(options.command)
-    with tempfile.TemporaryDirectory(prefix="quorate-memory-") as name, contextlib.ExitStack() as cleanup:
+    with tempfile.TemporaryDirectory(prefix="quorate-memory-") as name:
         folder = Path(name).resolve()
         if options.mode == "strain":
             return run(Shard(options.nodes.split(","), options.tls_ca_file), folder, options)
-        ports = cleanup.enter_context(contextlib.closing(Ports()))
-        shard = LocalShard(folder, ports, options.megabytes << 20, options.maxmemory, options.tls)
-        cleanup.callback(shard.cluster.close)
-        shard.start()
-        return run(shard, folder, options)
+        with contextlib.closing(Ports()) as ports:
+            shard = LocalShard(folder, ports, options.megabytes << 20, options.maxmemory, options.tls)
+            with contextlib.closing(shard.cluster):
+                shard.start()
+                return run(shard, folder, options)

@@ -120,6 +120,14 @@ class Shard:
         info = self.info(self.primary())
         return int(info["used_memory"]) / int(info["maxmemory"])
 
+    def budget(self) -> dict[str, int]:
+        """The primary's own figures, of those that reach a MiB."""
+        figures = self.info(self.primary()).items()
+        sizes = {
+            name[7:]: int(size) for name, size in figures if name.startswith("budget_") and size.isdigit()
+        }
+        return {name: size for name, size in sizes.items() if size >> 20}
+
     def add(self, median: int) -> bool:
         tag, text = f"{{{int(TAGS ** random.random())}}}", os.urandom(250_000).hex()
         reply = self.call("EVAL", ADD, 1, tag, random.randrange(1 << 31), median, text)

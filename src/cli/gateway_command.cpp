@@ -31,6 +31,7 @@ struct GatewayOptions {
   double doubt_seconds = 30;
   double slow_seconds = 0.1;
   unsigned memory_mib = 1024;
+  bool memory_given = false;
   unsigned max_clients = 65000;
   std::string io = "auto";
   std::string io_threads = "auto";
@@ -71,6 +72,8 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   core.doubt_time = from_seconds(options.doubt_seconds);
   core.slow_time = from_seconds(options.slow_seconds);
   core.memory = std::size_t{options.memory_mib} << 20;
+  const std::size_t each = memory::ClientRoom::bytes_per_connection(!options.listen_tls.certificate.empty());
+  settings.budget = core.memory + (options.memory_given ? 0 : options.max_clients * each);
 
   require(options.port != 0 || !options.unix_socket.empty(), "--port 0 needs --unix-socket");
   if (options.port != 0) settings.address = {options.bind, options.port};
@@ -126,7 +129,9 @@ Action define_gateway(Arguments& arguments) {
   arguments
       .optional("--slow-time", options->slow_seconds, "Seconds from which a request goes into the slow log")
       .within(0, 3600);
-  arguments.optional("--memory", options->memory_mib, "MiB that all clients' requests and replies may take")
+  arguments
+      .optional("--memory", options->memory_mib,
+                "MiB that it may take in all. The default gains what --maxclients idle connections need")
       .within(16, 1 << 20);
   arguments.optional("--maxclients", options->max_clients, "The most client connections").within(1, 1 << 20);
   arguments.optional("--io", options->io, "How it moves bytes").one_of({"auto", "io_uring", "epoll"});
@@ -140,7 +145,10 @@ Action define_gateway(Arguments& arguments) {
   declare_access(arguments, options->access);
   arguments.footer(
       "Clients log in as themselves. --user and --password-file serve only to read the cluster's map.");
-  return [options] { return run_gateway(*options); };
+  return [options, arguments] {
+    options->memory_given = arguments.given("--memory");
+    return run_gateway(*options);
+  };
 }
 
 const Subcommand kGateway("gateway", "Carry any Redis client through failovers, with every write run once",

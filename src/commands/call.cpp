@@ -56,6 +56,13 @@ std::optional<std::int64_t> Call::timeout_in_millis(std::size_t index) const {
   return millis ? checked_timeout(*this, *millis) : std::nullopt;
 }
 
+void Call::require_room(std::size_t bytes) const {
+  Executor::Parts& parts = executor.parts();
+  if (db.recorded_bytes() + bytes <= parts.options.room_for_request) return;
+  parts.stop_for_room();
+  throw Stopped();
+}
+
 void Call::fail_arity() const { fail(arity_error(command)); }
 
 bool Call::reply_is_too_long() const {

@@ -35,6 +35,12 @@ struct Wait {
 // Thrown out of a command whose request has been given up.
 struct Stopped {};
 
+inline std::size_t size_of(Args args) {
+  std::size_t bytes = 0;
+  for (const std::string_view argument : args) bytes += argument.size();
+  return bytes;
+}
+
 struct Call {
   const Command& command;
   Args args;  // args[0] is the name. Valid only during the call.
@@ -68,6 +74,9 @@ struct Call {
 
   // `return call.fail(kSyntaxError);`
   void fail(std::string_view error) const { reply.error(error); }
+  // Gives up the request with OOM, by throwing Stopped, unless the node has room for it to add this much
+  // more.
+  void require_room(std::size_t bytes) const;
   void fail_arity() const;
   // Ask after writing a value and before removing it. If so, change nothing; the client gets an error.
   bool reply_is_too_long() const;

@@ -70,6 +70,14 @@ bool would_exceed_memory(Parts& parts, const Command& command) {
   return (command.flags & (kGrows | kRunsOthers)) == kGrows && parts.out_of_memory();
 }
 
+// The reply to a write that cannot be undone may be all that is left of a value, so no lack of room cuts it.
+std::size_t longest_reply(const Options& options, const Command* command) {
+  const bool leaves_no_trace =
+      command != nullptr &&
+      (command->has(kUndoable) || (command->flags & (kRead | kWrite | kRunsOthers)) == kRead);
+  return std::min(options.max_reply_bytes, leaves_no_trace ? options.room_for_request : SIZE_MAX);
+}
+
 // Why the request may be neither run nor queued, in the order in which Redis checks.
 std::optional<std::string> objection(Parts& parts, const Session& session, const Prepared& request) {
   if (request.fault != Fault::kNone && request.fault != Fault::kCrossSlot) return fault_error(request);
@@ -119,10 +127,12 @@ void Parts::run(Call& call) {
   try {
     if (!knows_time) [[unlikely]]
       require_time_for_keys(call);
+    if ((call.command.flags & (kGrows | kRunsOthers)) == kGrows) call.require_room(size_of(call.args));
     // A wait that has run out has had nothing to take, whatever its keys hold by now.
     const bool timed_out = call.session.blocked && call.session.blocked->end == Blocked::End::kTimeout;
     timed_out ? call.reply.null_array() : call.command.handler(call);
   } catch (const keyspace::TooManyEffects&) {
+    if (current.effects_meet_room) stop_for_room();
     stop(fmt::format("ERR One request may write {} bytes at most, so nothing was changed",
                      options.max_effect_bytes));
     call.fail(stop_error);
@@ -207,7 +217,8 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   Parts& parts = *parts_;
   if (!parts.prefetcher.empty()) parts.prefetcher.run();
   const std::size_t start = out.size();
-  resp::Writer reply(out, session.protocol, parts.options.max_reply_bytes);
+  parts.reply_limit = longest_reply(parts.options, request.command);
+  resp::Writer reply(out, session.protocol, parts.reply_limit);
 
   if (request.slot && session.authenticated) parts.hot_keys.count(request, parts.now);
   const bool ordinary = request.fault == Fault::kNone && session.authenticated &&
@@ -243,7 +254,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   } else if (reply.overflowed()) [[unlikely]] {
     out.truncate(start);
     resp::Writer(out).error(
-        fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.options.max_reply_bytes));
+        fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.reply_limit));
   }
   if (out.view().substr(start).starts_with('-') && !parts.current.put_off) [[unlikely]] {
     count_error(parts, out.view().substr(start));

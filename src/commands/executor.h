@@ -48,7 +48,9 @@ struct Options {
   std::size_t max_effect_bytes = 1 << 30;  // Of one request. Past it, the request is rolled back.
   Duration script_time = 1s;               // Of processor time. Keep it well under the stall timeout.
   Duration request_time = 7s;              // The same for commands and transactions outside scripts.
-  std::size_t script_memory = 128 << 20;   // Of the Lua interpreter.
+  // What the memory that is left allows one request to add, or to read. A larger one changes nothing.
+  std::size_t room_for_request = SIZE_MAX;
+  std::size_t script_memory = 128 << 20;  // Of the Lua interpreter.
   std::uint64_t seed = 1;
 };
 
@@ -184,6 +186,7 @@ class Executor {
     std::size_t script_memory, scripts;
   };
   Counts counts() const;
+  std::size_t script_bytes() const;  // Of the interpreter.
   // A gateway keeps asking while a subscriber that is moving has no other node to rely on.
   Instant questioned_at() const;
   std::span<const Command> commands() const;

@@ -184,10 +184,11 @@ Executor::Counts Executor::counts() const {
           parts.channels.all(kPlainChannel).size(),
           parts.channels.all(kChannelPattern).size(),
           parts.channels.all(kShardChannel).size(),
-          parts.lua ? parts.lua->used_bytes() : 0,
+          script_bytes(),
           LibrarySlot(parts.db).names(LibrarySlot::Kind::kScript).size()};
 }
 
+std::size_t Executor::script_bytes() const { return parts_->lua ? parts_->lua->used_bytes() : 0; }
 std::span<const Command> Executor::commands() const { return parts_->table.all(); }
 std::span<CommandStats> Executor::stats() { return parts_->stats; }
 std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors; }

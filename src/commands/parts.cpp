@@ -90,10 +90,12 @@ std::string_view Executor::Parts::refuse_for_memory() {
 void Executor::Parts::begin_undo(const Call& call) {
   transactions.versions.begin_undo();
   constexpr std::size_t kLeeway = 32 << 20;
-  std::size_t brought = call.session.in_multi ? call.session.transaction->bytes() : 0;
-  for (const std::string_view argument : call.args) brought += argument.size();
+  const std::size_t brought =
+      size_of(call.args) + (call.session.in_multi ? call.session.transaction->bytes() : 0);
   current.far_bytes = db.used_bytes() + 2 * brought + kLeeway;
-  db.begin_undo(options.max_effect_bytes);
+  const bool stores = (call.command.flags & (kGrows | kRunsOthers)) == kGrows;
+  current.effects_meet_room = stores && options.room_for_request < options.max_effect_bytes;
+  db.begin_undo(current.effects_meet_room ? options.room_for_request : options.max_effect_bytes);
   messages_before_undo = messages.size();
 }
 
@@ -118,8 +120,13 @@ void Executor::Parts::stop(std::string error) {
   if (!std::exchange(current.stopped, true)) stop_error = std::move(error);
 }
 
+void Executor::Parts::stop_for_room() {
+  current.out_of_memory = true;
+  stop(std::string(text_of(resp::Reason::kMachineFull)));
+}
+
 void Executor::Parts::stop_for_long_reply() {
-  stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", options.max_reply_bytes));
+  stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", reply_limit));
 }
 
 void Executor::Parts::stop_script_at(std::string_view limit) {

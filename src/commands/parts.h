@@ -64,6 +64,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   void begin_undo(const Call& call);
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
+  void stop_for_room();
   void stop_for_long_reply();
   void stop_script_at(std::string_view limit);
   // Stops the request, or the script that is running, if it has used up its processor time.
@@ -101,7 +102,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     int logged_lines = 0;
     bool stopped = false;
     bool put_off = false;  // It was stopped for the size of its reply, and its gateway will send it again.
-    bool out_of_memory = false;  // Something in it was refused for that reason.
+    bool effects_meet_room = false;  // Their limit is Options::room_for_request.
+    bool out_of_memory = false;      // Something in it was refused for that reason.
     // Once the data has grown to this, the limit of memory stops even a request that has written.
     std::size_t far_bytes = SIZE_MAX;
     bool in_script = false;
@@ -113,6 +115,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   keyspace::Keyspace& db;
   Host& host;
   Current current;
+  std::size_t reply_limit = 0;  // Of the latest request.
   std::string stop_error;
   Instant now;
   std::int64_t now_us = 0;

@@ -23,16 +23,22 @@ constexpr std::size_t size_class(std::size_t size) {
   return (size + step - 1) & ~(step - 1);
 }
 
+// From 16 KiB on, jemalloc starts a block at a random place in a further page. Past 32 KiB, the unused end of
+// an average block makes up for that.
+constexpr std::size_t charge_for(std::size_t size_class) {
+  return size_class + (size_class >= 16 << 10 && size_class <= 32 << 10 ? os::kSmallPageBytes / 2 : 0);
+}
+
 // All size_class(size) bytes are usable. Free them with any size of the same class.
 inline void* allocate(std::size_t size) {
   size = size_class(std::max<std::size_t>(size, 1));
-  allocated_bytes += size;
+  allocated_bytes += charge_for(size);
   return size <= Heap::kLargestBlock ? heap.allocate(size) : ::operator new(size);
 }
 
 inline void deallocate(void* memory, std::size_t size) {
   size = size_class(std::max<std::size_t>(size, 1));
-  allocated_bytes -= size;
+  allocated_bytes -= charge_for(size);
   size <= Heap::kLargestBlock ? heap.deallocate(memory, size) : ::operator delete(memory, size);
 }
 

@@ -42,7 +42,7 @@ class Exposition {
   std::string text;
 
  private:
-  std::string_view name_;
+  std::string name_;
 };
 
 }  // namespace quorate::net

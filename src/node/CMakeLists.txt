@@ -1,2 +1,2 @@
-quorate_layer(node quorate_overload quorate_serving quorate_commands quorate_storage quorate_net)
+quorate_layer(node quorate_memory quorate_overload quorate_serving quorate_commands quorate_storage quorate_net)
 include(http/page.cmake)

@@ -8,6 +8,7 @@
 #include "cluster/agent.h"
 #include "commands/executor.h"
 #include "keyspace/keyspace.h"
+#include "memory/budget.h"
 #include "node/health.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
@@ -23,6 +24,7 @@ struct Figures {
   const serving::Router& router;
   const commands::Executor& executor;
   const keyspace::Keyspace& data;
+  const memory::Budget& budget;
 
   std::string_view version;
   std::uint64_t run_id;

@@ -13,10 +13,12 @@ namespace quorate::node {
 class MemoryGauge {
  public:
   // Call it in every turn, with the data's size. It measures now and then, and more often as the data grows.
-  bool is_short(std::uint64_t data_bytes, Instant now);
+  // Returns whether it did.
+  bool measure(std::uint64_t data_bytes, Instant now);
+  std::int64_t room() const { return room_; }  // As memory_room().
 
  private:
-  bool short_ = false;
+  std::int64_t room_ = 0;
   Instant measure_at_{};
   std::uint64_t measure_at_bytes_ = 0;
 };

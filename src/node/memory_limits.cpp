@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "memory/budget.h"
 #include "os/control_groups.h"
 
 namespace quorate::node {
@@ -28,11 +29,18 @@ std::string name_of(const std::string& process) {
   return name;
 }
 
-// The processes of this program in the control group and those below it.
+bool is_node(const std::string& process, const std::string& name) {
+  if (name_of(process) != name) return false;
+  std::ifstream words("/proc/" + process + "/cmdline");
+  std::string word;
+  return std::getline(words, word, '\0') && std::getline(words, word, '\0') && word == "node";
+}
+
+// The nodes of this program in the control group and those below it.
 unsigned nodes_in(const fs::path& group, const std::string& name) {
   unsigned count = 0;
   std::ifstream processes(group / "cgroup.procs");
-  for (std::string process; processes >> process;) count += name_of(process) == name ? 1 : 0;
+  for (std::string process; processes >> process;) count += is_node(process, name) ? 1 : 0;
   std::error_code gone;
   for (fs::directory_iterator child(group, gone), end; !gone && child != end; child.increment(gone)) {
     if (std::error_code ignored; child->is_directory(ignored)) count += nodes_in(child->path(), name);
@@ -86,8 +94,8 @@ std::uint64_t within_control_groups(std::uint64_t least, unsigned nodes) {
 
 std::uint64_t machines_memory() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE); }
 
-std::uint64_t beyond_reserve(std::uint64_t free, std::uint64_t all) {
-  return free - std::min({free, all / 16, std::uint64_t{1} << 30});
+std::int64_t beyond_reserve(std::uint64_t free, std::uint64_t all) {
+  return static_cast<std::int64_t>(free - memory::Budget::reserve_of(all));
 }
 
 }  // namespace
@@ -102,10 +110,10 @@ std::uint64_t memory_allowed(unsigned nodes) {
   return least;
 }
 
-std::uint64_t memory_room() {
+std::int64_t memory_room() {
   const std::uint64_t machine = machines_memory();
   const std::optional<std::uint64_t> kilobytes = number_named("MemAvailable:", "/proc/meminfo");
-  std::uint64_t room = beyond_reserve(kilobytes ? *kilobytes << 10 : machine, machine);
+  std::int64_t room = beyond_reserve(kilobytes ? *kilobytes << 10 : machine, machine);
   for (const ControlGroup& group : control_groups()) {
     if (const std::uint64_t limit = group.limit(); limit < machine)
       room = std::min(room, beyond_reserve(limit - std::min(limit, group.used()), limit));

@@ -10,7 +10,7 @@ namespace quorate::node {
 std::uint64_t memory_allowed(unsigned nodes = 1);
 
 // How much more the machine and the control groups can give, short of a reserve: a sixteenth of each, or 1
-// GiB if that is less.
-std::uint64_t memory_room();
+// GiB if that is less. Negative if some of that is gone.
+std::int64_t memory_room();
 
 }  // namespace quorate::node

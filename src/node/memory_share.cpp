@@ -56,6 +56,7 @@ bool MemoryShare::follow(const cluster::Routing& routing, bool leading, Instant 
     while (counted_ > 1 && holds_over(kFullPercent, counted_)) --counted_;
   }
   settings_.memory_sharers = sharers;
+  settings_.whole_memory = memory_allowed();
   settings_.kept_maxmemory = counted_ < sharers ? maxmemory_among(counted_) : 0;
   share_memory(settings_, memory_allowed(sharers));
   return true;

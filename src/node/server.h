@@ -16,7 +16,7 @@
 #include "node/io_tuner.h"
 #include "node/links/lapsed_links.h"
 #include "node/live/reloader.h"
-#include "node/memory_gauge.h"
+#include "node/memory_keeper.h"
 #include "node/memory_share.h"
 #include "node/overruled.h"
 #include "node/reads/replica_reads.h"
@@ -135,8 +135,7 @@ class Server {
   Instant next_housekeeping_{};
   std::pair<Instant, std::uint64_t> last_rate_sample_;
   MemoryShare memory_share_{settings_};
-  MemoryGauge memory_gauge_;
-  bool automatic_maxmemory_ = false;
+  MemoryKeeper memory_{{settings_, data_, upkeep_, replica_, executor_, clients_, links_}};
   os::Fd heap_keeper_;
 };
 

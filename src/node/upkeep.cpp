@@ -18,7 +18,7 @@ Instant Upkeep::tick(Instant now) {
   if (now >= next_session_sweep_) sweep_sessions(now);
   while (now >= next_expiry_ && replica_.leading()) expire(now);
   if (data_.free_in_pace()) return now + kPauseInFreeing;
-  return std::min(defragmenter_.step(now), replica_.leading() ? next_expiry_ : kNever);
+  return std::min(defragmenter_.step(now, hurry_), replica_.leading() ? next_expiry_ : kNever);
 }
 
 void Upkeep::sweep_sessions(Instant now) {

@@ -16,6 +16,7 @@ class Upkeep {
 
   // Call it every turn, once the keyspace knows which slots it serves. Returns when it is next due.
   Instant tick(Instant now);
+  void hurry(bool memory_is_needed) { hurry_ = memory_is_needed; }
   const keyspace::Defragmenter& defragmenter() const { return defragmenter_; }
 
  private:
@@ -28,6 +29,7 @@ class Upkeep {
   Dispatcher& dispatcher_;
   const Imports& imports_;
   keyspace::Defragmenter defragmenter_{data_.store()};
+  bool hurry_ = false;
   Instant next_expiry_{};
   Instant next_session_sweep_{};
 };

@@ -29,7 +29,8 @@ struct Context {
   const Timing& timing() const { return options.timing; }
 
   const NodeId node;
-  const Options options;
+  Options options;  // Only backlog_bytes changes.
+  const std::size_t most_backlog_bytes = options.backlog_bytes;
   Host& host;
   Random random;
   Counters counters;

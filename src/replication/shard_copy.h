@@ -47,6 +47,10 @@ class ShardCopy {
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
   Shortage shortage() const;  // None unless it leads.
   void set_short_of_memory(bool is_short);
+  std::size_t backlog_bytes() const;
+  // Lowers Options::backlog_bytes, or raises it again. A quarter always stays, which is twice what a Brake
+  // allows.
+  void allow_backlog(std::size_t bytes);
   // Whether any of these keys has a write that no reply may show yet (N10).
   bool has_lone_writes(const Footprint& among = {}) const;
   // Takes the entries of the commands that just ran, which are none for plain reads. It must come before any

@@ -49,12 +49,13 @@ bool SessionTable::has_room(const Tag& tag, const Session* session, std::string_
   const bool known = session != nullptr;
   const bool oldest = tag.sequence <= std::max<Sequence>(tag.floor, 1);
   if (!powerless && (known || sessions_.size() < limits_.sessions) &&
-      bytes_ <= (oldest ? 2 : 1) * limits_.bytes)
+      bytes_ <= std::min((oldest ? 2 : 1) * limits_.bytes, allowance_))
     return true;
   const std::size_t shares = powerless ? 256 : 8;
   const auto found = usages_.find(user);
   const Usage usage = found == usages_.end() ? Usage() : found->second;
-  return (known || usage.sessions < limits_.sessions / shares) && usage.bytes < limits_.bytes / shares;
+  return (known || usage.sessions < limits_.sessions / shares) &&
+         usage.bytes < std::min(limits_.bytes, allowance_) / shares;
 }
 
 bool SessionTable::has_owner(SessionId id) const {

@@ -68,6 +68,9 @@ class SessionTable {
   SessionTable(SessionTable&&) = default;
   SessionTable& operator=(SessionTable&&) = default;
 
+  // Fewer requests run, so that it stays within about this much. Nothing is forgotten for it.
+  void allow(std::size_t bytes) { allowance_ = bytes; }
+
   // A `powerless` user can store only errors, and gets little room for them.
   Judgement judge(const Tag& tag, std::string_view user = {}, bool powerless = false) const;
 
@@ -97,6 +100,7 @@ class SessionTable {
   void release(Session& session, const StoredReply& reply);
 
   Limits limits_;
+  std::size_t allowance_ = SIZE_MAX;
   std::map<SessionId, Session> sessions_;
   Usages usages_;
   Stamp horizon_ = 0;

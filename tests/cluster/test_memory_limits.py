@@ -60,6 +60,19 @@ def test_a_new_neighbour_does_not_take_memory_that_is_in_use(make_cluster, with_
     wait_until(lambda: limit(cluster.primary()) < before * 0.7, "the limit to fall once the data fits")
 
 
+def test_a_tool_in_a_nodes_container_takes_no_share(make_cluster, with_mount, folder):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway, node, groups = cluster.add_gateway(), cluster.nodes[1], folder / "groups"
+    (groups / "memory").mkdir(parents=True)
+    for name in "memory.max", "memory/memory.limit_in_bytes":
+        (groups / name).write_text(str(MACHINE))
+    (groups / "memory/cgroup.procs").write_text(f"self\n{gateway.pid}\n")
+    node.wrapper = with_mount(f"--bind {groups} /sys/fs/cgroup")
+    node.restart()
+    cluster.wait_healthy()
+    assert limit(node) == MACHINE // 100 * 50
+
+
 def test_clusters_on_one_machine_share_its_memory(make_cluster):
     half = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2
     first = make_cluster(shards=2, replicas=0)

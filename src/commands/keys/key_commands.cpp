@@ -97,6 +97,8 @@ void copy(Call& call) {
   }
   if (call[1] == call[2]) return call.fail(kSameObject);
   const bool allowed = call.db.find(call[1]) != nullptr && (replace || call.db.find(call[2]) == nullptr);
+  if (const keyspace::Item* const source = call.db.find(call[1]); allowed && source->boxed())
+    call.require_room(source->object().bytes() / 2);  // The stream carries none of it.
   if (allowed) call.db.copy(call[1], call[2]);
   call.reply.integer(allowed);
 }

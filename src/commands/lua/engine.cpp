@@ -81,6 +81,7 @@ std::string_view objection(const Call& call, const Program& program, bool read_o
 
 Engine& Engine::of(const Call& call) {
   Executor::Parts& parts = call.executor.parts();
+  if (parts.lua) parts.lua->sandbox_.limit_memory(parts.options.script_memory);
   if (!parts.lua || !parts.lua->reusable()) {
     parts.lua.reset();
     parts.lua = std::make_unique<Engine>(parts.host, parts.options.script_memory);

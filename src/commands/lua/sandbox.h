@@ -33,6 +33,10 @@ class Sandbox {
   void halt() { stop_ = stop_ == Stop::kNone ? Stop::kByServer : stop_; }
   // Marks it for replacement after this script, which has changed something that the next would see.
   void spoil() { spoiled_ = true; }
+  void limit_memory(std::size_t bytes) {
+    memory_limit_ = bytes;
+    collect_at_ = std::min(collect_at_, bytes / 4 * 3);
+  }
   bool reusable() const;
   std::size_t used_bytes() const { return used_; }
 

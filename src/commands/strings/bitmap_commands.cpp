@@ -63,6 +63,7 @@ void setbit(Call& call) {
   if (!bit) return;
   StringKey key(call, 1);
   if (key.refuse_other_type()) return;
+  key.require_room_through(*offset / 8);
   call.reply.integer(BitField{*offset}.read(key.value()) != 0);
   BitField{*offset}.write(key, *bit);
 }
@@ -255,6 +256,9 @@ void bitfield(Call& call) {
     return call.fail("ERR BITFIELD_RO only supports the GET subcommand");
   StringKey key(call, 1);
   if (key.refuse_other_type()) return;
+  for (const FieldOperation& operation : operations) {
+    if (operation.kind != kGet) key.require_room_through(operation.field.offset / 8);
+  }
   call.reply.array(operations.size());
   for (const FieldOperation& operation : operations) operation.run(call, key);
 }

@@ -167,6 +167,7 @@ void write_range(Call& call, StringKey& key, std::size_t offset, std::string_vie
   if (offset + bytes.size() > keyspace::kMaxStringSize) {
     return call.fail("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
   }
+  key.require_room_through(offset);
   key.write(offset, bytes);
   call.reply.integer(std::ssize(key.value()));
 }

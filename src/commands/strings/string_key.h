@@ -30,6 +30,10 @@ class StringKey {
   }
   void reply_value() const { exists() ? call_.reply.bulk(value()) : call_.reply.null(); }
   void write(std::size_t offset, std::string_view bytes) { write_string(call_.db, handle_, offset, bytes); }
+  // Call it before the command's first change.
+  void require_room_through(std::size_t offset) const {
+    call_.require_room(offset - std::min(offset, value().size()));
+  }
   void splice(std::size_t offset, std::size_t count, std::string_view bytes) {
     splice_string(call_.db, handle_, offset, count, bytes);
   }

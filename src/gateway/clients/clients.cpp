@@ -69,15 +69,15 @@ bool Clients::has_room(const Client& client) const {
   const std::size_t in_flight = std::max(client.requests(), client.replies.size());
   const std::size_t bytes =
       client.request_bytes() + client.replies.bytes() + client.requests() * client.pace.reply_size();
-  return client.requests() == 0 || (in_flight < options_.requests_per_client && bytes < kMaxBytesInFlight &&
-                                    memory_ < options_.memory / 2);
+  return client.requests() == 0 ||
+         (in_flight < options_.requests_per_client && bytes < kMaxBytesInFlight && has_memory_to_spare());
 }
 
 // The reply that all others wait behind needs only a client that reads.
 bool Clients::has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const {
   if (client.socket == nullptr || is_slow_reader(client)) return false;
   return client.replies.is_next(ticket) ||
-         (client.memory() + reply_bytes < kMaxBytesInFlight && memory_ < options_.memory / 2);
+         (client.memory() + reply_bytes < kMaxBytesInFlight && has_memory_to_spare());
 }
 
 bool Clients::is_slow_reader(const Client& client) { return client.socket->unsent_bytes() > kMaxUnsent; }
@@ -130,6 +130,7 @@ void Clients::look_again(Client& client) {
 
 Instant Clients::turn(Instant now) {
   if (memory_ > options_.memory) shed_largest();
+  if (room_.is_overdrawn(memory_)) shed_for_budget();
   if (now >= next_stranger_check_) close_strangers(now);
   const Instant due = std::min({next_stranger_check_, end_long_trials(now), tend_subscribers(now)});
   more_to_do_ = false;
@@ -195,7 +196,7 @@ void Clients::count(Client& client, std::size_t unread) {
   const std::size_t bytes = client.memory() + unread;
   memory_ += bytes - std::exchange(client.counted_bytes, bytes);
   // A turn can bring many large replies, so this one must not wait for its end to be dropped.
-  if (client.counted_bytes > options_.memory && !client.closed) shed(client);
+  if (client.counted_bytes > std::min(options_.memory, room_.allowance()) && !client.closed) shed(client);
 }
 
 void Clients::shed(Client& client) {
@@ -203,6 +204,7 @@ void Clients::shed(Client& client) {
   ++parts_.dialler.stats.clients_closed_for_memory;
   parts_.dialler.warn_seldom(
       fmt::format("Closed the client at {}, which held {} bytes", client.endpoints.peer, client.memory()));
+  if (client.socket != nullptr) room_.abandon(client.socket->descriptor());
   client.replies.detach();
   look_again(client);
 }
@@ -224,6 +226,16 @@ void Clients::shed_largest() {
     staying -= client->counted_bytes;
     shed(*client);
   }
+}
+
+void Clients::shed_for_budget() {
+  std::vector<memory::ClientRoom::Holder> holders;
+  for (const auto& [id, client] : clients_) {
+    count(*client);
+    if (client->socket != nullptr && !client->doomed)
+      holders.push_back({id, client->socket->descriptor(), client->counted_bytes, is_stranger(*client)});
+  }
+  for (const std::uint64_t id : room_.choose(std::move(holders))) shed(*clients_.at(id));
 }
 
 // The count of a client whose output has gone is brought up to date here too.

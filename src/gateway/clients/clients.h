@@ -7,6 +7,7 @@
 #include "base/connection_quota.h"
 #include "gateway/clients/call.h"
 #include "gateway/clients/turns.h"
+#include "memory/client_room.h"
 
 namespace quorate::gateway {
 
@@ -29,6 +30,7 @@ class Clients {
   const ById& all() const { return clients_; }
   std::size_t open() const { return open_; }  // Not counting those on trial.
   std::size_t memory() const { return memory_; }
+  memory::ClientRoom& room() { return room_; }
   Parts& parts() { return parts_; }
   Turns& turns() { return turns_; }
 
@@ -70,7 +72,12 @@ class Clients {
   void dispatch(Call& call);
   void look_at(Client& client);
   bool wait_is_over(Client& client);
+  bool has_a_seat() const { return open_ < std::min(options_.max_clients, room_.most_connections()); }
+  bool has_memory_to_spare() const {
+    return memory_ < options_.memory / 2 && memory_ + room_.in_sockets() < room_.allowance() / 2;
+  }
   void shed_largest();
+  void shed_for_budget();
   void close_strangers(Instant now);
   Instant tend_subscribers(Instant now);
   void let_subscribers_dial(Instant now);
@@ -88,6 +95,7 @@ class Clients {
   ConnectionQuota quota_;
   ConnectionQuota link_quota_;
   std::size_t memory_ = 0;
+  memory::ClientRoom room_;
   std::vector<Client*> listed_;
   std::vector<Client*> looking_;
   const std::shared_ptr<Login> anonymous_;

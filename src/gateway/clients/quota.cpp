@@ -10,7 +10,7 @@ constexpr Duration kLongestTrial = 1s;
 }  // namespace
 
 void Clients::admit_or_try(Client& client) {
-  if (open_ < options_.max_clients) return admit(client);
+  if (has_a_seat()) return admit(client);
   if (on_trial_.size() == options_.max_on_trial) end_trial(*on_trial_.front());
   on_trial_.push_back(&client);
 }
@@ -36,7 +36,7 @@ Instant Clients::end_long_trials(Instant now) {
   while (!on_trial_.empty()) {
     Client& oldest = *on_trial_.front();
     if (now < oldest.opened_at + kLongestTrial) return oldest.opened_at + kLongestTrial;
-    open_ < options_.max_clients ? admit(oldest) : end_trial(oldest);
+    has_a_seat() ? admit(oldest) : end_trial(oldest);
   }
   return kNever;
 }
@@ -55,7 +55,7 @@ std::optional<ConnectionQuota::Use> Clients::use_of(std::uint64_t id) const {
 
 bool Clients::claim_share(Client& client, const Login& login) {
   if (client.admitted) return true;
-  if (open_ >= options_.max_clients) {
+  if (!has_a_seat()) {
     const auto id =
         quota_.yield_to(client.id, login.name(), clients_, std::bind_front(&Clients::use_of, this),
                         options_.max_clients, parts_.dialler.host.now());

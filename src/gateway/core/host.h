@@ -58,6 +58,7 @@ class Socket {
   virtual std::uint64_t arrived() const = 0;
   virtual void offer_input() = 0;
   virtual void pause_input(bool paused) = 0;
+  virtual int descriptor() const { return -1; }
   virtual void limit_input_buffer(int /*bytes*/) {}  // The kernel's.
 
   // Whether another gateway could go on with it, and whether it is paused with no input on its way.

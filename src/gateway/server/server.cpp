@@ -10,6 +10,7 @@
 #include "gateway/server/site.h"
 #include "gateway/server/sockets.h"
 #include "gateway/server/succession.h"
+#include "memory/budget.h"
 #include "net/errands.h"
 #include "net/http_port.h"
 #include "net/io_scaler.h"
@@ -53,6 +54,10 @@ class Server {
     loop_.choose_io(local ? net::Io::kEpoll : settings_.io);
     if (settings_.tls_for_clients) loop_.start_handshake_threads();
     loop_.threads().set_count(settings_.io_threads.value_or(0));
+    budget_.set_total(std::max(settings_.budget, memory::Budget::kLeastTotal));
+    gateway_.clients().room().draw_on(
+        budget_, settings_.tls_for_clients.has_value(), [this] { return gateway_.clients().memory(); },
+        [this] { return gateway_.clients().open(); });
     gateway_.clients().parts().scripts.catch_up = [this] {
       if (predecessor_) predecessor_->catch_up();
       if (successor_) successor_->catch_up();
@@ -68,7 +73,7 @@ class Server {
   }
 
  private:
-  Site site() { return {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log}; }
+  Site site() { return {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log, budget_}; }
 
   // A gateway that cannot serve must not displace one that can.
   void meet_predecessor() {
@@ -154,6 +159,7 @@ class Server {
     const Instant successions_due = tend_successions();
     if (signals_seen_ > 0 && os::now() >= may_stop_from_ && !std::exchange(stopping_, true)) begin_stopping();
     errands_.finish();
+    budget_.tick(os::now());
     Instant due = std::min(successions_due, gateway_.turn());
     const Instant now = os::now();
     if (now >= next_file_check_) read_files();
@@ -248,6 +254,8 @@ class Server {
   Settings settings_;
   net::Loop loop_;
   net::ReadWatch signals_;
+  memory::ProcessMeter meter_;
+  memory::Budget budget_{meter_};
   Sockets sockets_;
   Gateway gateway_;
   net::HttpPort http_port_{loop_,

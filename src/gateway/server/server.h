@@ -14,6 +14,7 @@ namespace quorate::gateway {
 
 struct Settings {
   Options core;
+  std::size_t budget = 0;          // For all of its memory.
   std::optional<Address> address;  // To listen on.
   std::string unix_socket;         // A path to listen on, or empty.
   // For probes and scrapers that have no certificate or cannot reach `address`. It is off by default, since

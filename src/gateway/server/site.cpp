@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "memory/metrics.h"
 #include "net/exposition.h"
 #include "net/http.h"
 
@@ -22,6 +23,7 @@ std::string metrics(const Site& site) {
   out.add("gateway_connections_total", "Client connections.", "outcome",
           {{"accepted", stats.connections}, {"rejected", stats.rejected}});
   out.add("gateway_memory_clients_bytes", "Memory held for clients.", gateway.clients().memory());
+  memory::add_metrics(site.budget, "gateway_", out);
   out.add("gateway_clients_closed_for_memory_total", "Clients closed for holding too much.",
           stats.clients_closed_for_memory);
   out.add("gateway_logins_being_checked", "Logins that wait for a node's verdict.",

@@ -16,6 +16,7 @@ struct Site {
   const Options& options;
   unsigned io_threads;
   const SlowLog& slow_log;
+  const memory::Budget& budget;
 };
 
 net::http::Response report_readiness(const Site& site);

@@ -40,6 +40,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
   void pause_input(bool paused) override { pause_reading(paused); }
   bool can_be_passed() const override { return !secure && backlog() <= kLargestPassedInput; }
   bool is_still() const override { return Stream::is_still(); }
+  int descriptor() const override { return fd(); }
   void limit_input_buffer(int bytes) override { os::limit_window(fd(), bytes); }
   void finish() override {
     user = nullptr;

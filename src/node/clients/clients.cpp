@@ -20,6 +20,7 @@ constexpr std::size_t kOnlyForTrials = 8;  // So that any user can log in, and c
 constexpr int kStalledAfterChecks = 2;
 constexpr std::size_t kLargeUnread = 1 << 20;
 constexpr std::size_t kMaxStalledBytes = 256 << 20;
+constexpr std::size_t kWorthRecounting = 8 << 20;
 constexpr Duration kLongestTrial = 1s;
 constexpr Duration kTimeToAuthenticate = 60s;
 
@@ -174,9 +175,19 @@ void Clients::shed(const Connection* spared) {
   }
 }
 
-void Clients::shed_stalled() {
-  if (counted_bytes_ <= kMaxStalledBytes) return;
+void Clients::shed_for_budget(const Connection* spared) {
   recount();
+  std::vector<memory::ClientRoom::Holder> holders;
+  for (const auto& [id, client] : open_)
+    holders.push_back({id, client->fd(), client->counted_bytes, !client->authenticated});
+  for (const std::uint64_t id : room_.choose(std::move(holders))) {
+    if (Connection& client = *open_.at(id); &client != spared)
+      close_for_memory(client, "and more in its socket, and the node's memory is full");
+  }
+}
+
+void Clients::shed_stalled() {
+  if (counted_bytes_ <= kWorthRecounting || recount() <= kMaxStalledBytes) return;
   std::vector<Connection*> stalled;
   for (const auto& [id, client] : open_) {
     const std::uint64_t mark = client->position + client->backlog() - client->unsent();
@@ -201,6 +212,7 @@ void Clients::close_for_memory(Connection& client, std::string_view why) {
     os::log_warning("Closed the client at {}: it held {} bytes, {}",
                     os::Endpoint::peer_of(client.fd()).address().text(), client.counted_bytes, why);
   }
+  room_.abandon(client.fd());
   drop(client);
 }
 

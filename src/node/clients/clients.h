@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/connection_quota.h"
+#include "memory/client_room.h"
 #include "node/clients/connection.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
@@ -47,7 +48,12 @@ class Clients {
     const std::size_t bytes = memory_of(client) + extra;
     counted_bytes_ += bytes - std::exchange(client.counted_bytes, bytes);
     if (counted_bytes_ > settings_.client_memory) shed(spared);
+    keep_to_budget(spared);
   }
+  void keep_to_budget(const Connection* spared = nullptr) {
+    if (room_.is_overdrawn(counted_bytes_)) shed_for_budget(spared);
+  }
+  memory::ClientRoom& room() { return room_; }
   std::size_t counted_bytes() const { return counted_bytes_; }
   static std::size_t memory_of(const Connection& client) {
     const bool plain = !client.transaction && !client.subscriptions && !client.blocked;
@@ -59,7 +65,9 @@ class Clients {
   Instant tick(Instant now);
 
  private:
-  bool is_below_limit() const { return open_.size() - past_limit_.size() < limit(); }
+  bool is_below_limit() const {
+    return open_.size() - past_limit_.size() < std::min(limit(), room_.most_connections());
+  }
   bool may_run_past_limit(Connection& client, const commands::Prepared* request);
   std::size_t reserve_size() const;
   std::optional<ConnectionQuota::Use> use_of(std::uint64_t id) const;
@@ -68,6 +76,7 @@ class Clients {
   Instant end_long_trials(Instant now);
   std::size_t recount();
   void shed(const Connection* spared);
+  void shed_for_budget(const Connection* spared);
   void close_idle(Instant now);
   void shed_stalled();
   void close_for_memory(Connection& client, std::string_view why);
@@ -81,6 +90,7 @@ class Clients {
   std::vector<Connection*> past_limit_;  // Those with no ordinary place, oldest first.
   std::vector<std::unique_ptr<Connection>> dropped_;
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
+  memory::ClientRoom room_;
   Instant next_idle_check_{};
   Instant next_stranger_check_{};
   ConnectionQuota quota_;

@@ -88,6 +88,11 @@ void memory_section(const Figures& node, Page& page) {
   page.add("maxmemory_policy", node.settings.maxmemory_policy());
   page.add("mem_clients_normal", node.client_bytes);
   page.add("mem_replication_backlog", node.copy.backlog_bytes);
+  const memory::Budget& budget = node.budget;
+  page.add_size("budget_total", budget.total());
+  page.add_size("budget_used", budget.used());
+  page.add_size("budget_room", std::min(budget.room(), budget.total()));
+  for (const auto& [name, bytes] : budget.parts()) page.add(fmt::format("budget_{}", name), bytes);
 }
 
 void persistence_section(const Figures& node, Page& page) {

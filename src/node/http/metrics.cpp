@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "commands/hot_keys.h"
+#include "memory/metrics.h"
 #include "net/exposition.h"
 #include "node/memory.h"
 #include "os/clock.h"
@@ -61,6 +62,7 @@ void add_process(Exposition& out, const Figures& node) {
   out.add("memory_limit_bytes", "The setting maxmemory; 0 for none.", node.settings.maxmemory);
   out.add("memory_resident_bytes", "Resident memory of the process.", resident_memory());
   out.add("memory_clients_bytes", "Memory held for clients.", node.client_bytes);
+  memory::add_metrics(node.budget, "", out);
   const keyspace::Keyspace::Counts counts = node.data.counts();
   out.add("keys", "Keys in the shard's slots.", counts.keys);
   out.add("keys_expiring", "Keys with a deadline.", counts.expiring);

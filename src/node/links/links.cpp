@@ -247,6 +247,12 @@ std::size_t Links::unsent(LinkId id) const {
   return link == nullptr ? 0 : link->unsent() + link->early_output.size();
 }
 
+std::size_t Links::buffer_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [id, link] : links_) bytes += link->buffer_bytes();
+  return bytes;
+}
+
 replication::Delivery Links::delivery(LinkId id) const {
   const Link* const link = find(id);
   if (link == nullptr) return {os::now()};

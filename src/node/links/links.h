@@ -57,6 +57,7 @@ class Links {
   LinkId connect(const Address& node, Purpose purpose);
   void send(LinkId id, std::string_view head, std::string_view body);
   std::size_t unsent(LinkId id) const;
+  std::size_t buffer_bytes() const;  // Of all links.
   replication::Delivery delivery(LinkId id) const;
   void close(LinkId id);
   int fd(LinkId id) const;  // -1 if it has no socket.

@@ -85,6 +85,7 @@ struct Settings {
   // The sizes that are set to "auto", and so follow this node's share of its machine's memory.
   std::set<std::string_view> automatic;
   std::uint64_t memory_share = 0;
+  std::uint64_t whole_memory = 0;    // What it could use with no neighbours.
   std::uint64_t kept_maxmemory = 0;  // An automatic one is no less. See MemoryShare.
   unsigned memory_sharers = 1;       // The nodes of this machine, among which that was worked out.
 

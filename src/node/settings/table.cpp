@@ -200,7 +200,7 @@ std::string Setting::environment_name() const {
 
 Settings default_settings() {
   Settings settings;
-  settings.memory_share = memory_allowed();
+  settings.memory_share = settings.whole_memory = memory_allowed();
   for (const Setting& setting : kSettings) setting.assign(settings, setting.initial);
   return settings;
 }

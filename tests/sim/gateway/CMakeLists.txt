@@ -14,7 +14,7 @@ add_executable(gateway_seeds ${machines} ${harness} ../hooks.cpp ../stage.cpp PR
 compile_together(gateway_seeds)
 target_compile_definitions(gateway_seeds PRIVATE QUORATE_TESTING)
 target_include_directories(gateway_seeds PRIVATE ${PROJECT_SOURCE_DIR}/tests ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(gateway_seeds quorate_commands quorate_overload GTest::gtest_main)
+target_link_libraries(gateway_seeds quorate_commands quorate_memory quorate_overload GTest::gtest_main)
 if(QUORATE_SANITIZE)
   add_test(NAME gateway_seeds COMMAND ${CMAKE_COMMAND} -E env SEEDS=1-30 $<TARGET_FILE:gateway_seeds> --gtest_filter=*.KeepEveryRule)
 else()

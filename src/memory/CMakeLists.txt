@@ -1,0 +1,1 @@
+quorate_layer(memory quorate_os)

@@ -1,0 +1,64 @@
+#include "node/memory_keeper.h"
+
+namespace quorate::node {
+namespace {
+
+using memory::Budget;
+
+// A write is in its request, its effects, the backlog and the data at once. A reply's buffer doubles.
+constexpr std::size_t kCopiesOfARequest = 4;
+
+// An operator who sets more than the share knows of memory that the neighbours leave unused.
+std::size_t total_for(const Settings& settings) {
+  if (settings.maxmemory == 0) return Budget::kUnlimited;
+  const std::uint64_t for_clients = settings.automatic.contains("client-memory") ? 0 : settings.client_memory;
+  const std::uint64_t data = std::min(settings.maxmemory, settings.whole_memory);
+  const std::uint64_t asked =
+      data + std::max(data / 4, Budget::kLeastTotal) + std::min(for_clients, settings.whole_memory);
+  return std::max({std::min(asked, settings.whole_memory), settings.memory_share, Budget::kLeastTotal});
+}
+
+}  // namespace
+
+MemoryKeeper::MemoryKeeper(Parts parts) : parts_(parts) {
+  budget_.add({.name = "data", .held = keyspace::Keyspace::used_bytes});
+  budget_.add({.name = "slack", .held = [] { return keyspace::heap.wasted_bytes(); }});
+  budget_.add({.name = "backlog",
+               .held = [this] { return parts_.replica.backlog_bytes(); },
+               .allow = [this](std::size_t bytes) { parts_.replica.allow_backlog(bytes); }});
+  budget_.add({.name = "stored_replies",
+               .held = [this] { return parts_.data.sessions().bytes(); },
+               .allow = [this](std::size_t bytes) { parts_.data.store().sessions().allow(bytes); }});
+  budget_.add({.name = "scripts",
+               .held = [this] { return parts_.executor.script_bytes(); },
+               .allow =
+                   [this](std::size_t bytes) {
+                     parts_.executor.options().script_memory =
+                         std::min(bytes, commands::Options().script_memory);
+                   }});
+  budget_.add({.name = "links", .held = [this] { return parts_.links.buffer_bytes(); }});
+  parts_.clients.room().draw_on(
+      budget_, parts_.settings.tls_for_clients(), [this] { return parts_.clients.counted_bytes(); },
+      [this] { return parts_.clients.all().size(); });
+}
+
+void MemoryKeeper::follow_settings() {
+  automatic_ = parts_.settings.automatic.contains("maxmemory");
+  budget_.set_total(total_for(parts_.settings));
+  if (!automatic_) budget_.bound_room(Budget::kUnlimited);
+}
+
+Instant MemoryKeeper::tick(Instant now) {
+  if (automatic_ && gauge_.measure(keyspace::Keyspace::used_bytes(), now)) budget_.bound_room(gauge_.room());
+  if (budget_.tick(now)) {
+    parts_.replica.set_short_of_memory(budget_.exhausted());
+    parts_.executor.options().room_for_request =
+        std::max(budget_.room(), budget_.least()) / kCopiesOfARequest;
+    parts_.clients.keep_to_budget();
+    const std::size_t slack = keyspace::heap.wasted_bytes();
+    parts_.upkeep.hurry(slack > budget_.least() / 2 && budget_.room() < slack + budget_.least());
+  }
+  return budget_.due();
+}
+
+}  // namespace quorate::node
