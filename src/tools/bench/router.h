@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <list>
 #include <memory>
 
@@ -64,6 +65,7 @@ class Router : Connection::Listener {
     Address address;
     unsigned shard;
     std::optional<os::Endpoint> endpoint;
+    std::future<os::Endpoint> look_up;  // While one is under way.
     std::list<Link> links;
     std::deque<Link*> idle;
     std::deque<Operation> queue;
@@ -98,6 +100,7 @@ class Router : Connection::Listener {
   Pool& pool_for(unsigned shard, const Address& address);
   void reroute(Pool& pool);
   void expire(Pool& pool);
+  static bool resolve(Pool& pool);
   void connect(Pool& pool, unsigned most);
 
   const Options& options_;

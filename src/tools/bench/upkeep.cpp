@@ -10,7 +10,10 @@ constexpr unsigned kTicksPerSweep = 20;
 constexpr Duration kLateAfter = 40ms;
 constexpr Duration kStalledAfter = 100ms;
 constexpr Duration kReconnectAfter = 20ms;
+constexpr auto kDoubtNameAfter = 1s;      // Of silence, since the node may have a new address.
 constexpr unsigned kConnectsPerTick = 4;  // For each pool.
+
+bool is_name(const Address& address) { return !os::Endpoint::numeric(address); }
 
 }  // namespace
 
@@ -83,7 +86,9 @@ void Router::reroute(Pool& pool) {
 void Router::expire(Pool& pool) {
   for (auto next = pool.links.begin(); next != pool.links.end();) {
     Link& link = *next++;
-    if (!link.idle() && now_ > link.busy_since() + policy_.timeout) drop(link, "timeout");
+    const bool astray = !link.greeted() && now_ > link.busy_since() + kDoubtNameAfter &&
+                        is_name(pool.address) && os::is_unacknowledged(link.fd(), kDoubtNameAfter);
+    if (astray || (!link.idle() && now_ > link.busy_since() + policy_.timeout)) drop(link, "timeout");
   }
   const bool answering = now_ < pool.progress_at + policy_.timeout;
   if (policy_.patient && answering) return;
@@ -99,12 +104,24 @@ void Router::expire(Pool& pool) {
   std::erase_if(pool.refused, give_up);
 }
 
+// Returns whether the answer has come. Waiting for it would hold back requests that are ready to be sent, and
+// a stopping node could close their connections meanwhile.
+bool Router::resolve(Pool& pool) {
+  if (!pool.look_up.valid()) {
+    pool.look_up = std::async(is_name(pool.address) ? std::launch::async : std::launch::deferred,
+                              os::Endpoint::resolve, pool.address);
+  }
+  if (pool.look_up.wait_for(0s) == std::future_status::timeout) return false;
+  pool.endpoint = pool.look_up.get();
+  return true;
+}
+
 // A node that could not be reached is probed with one connection at a time.
 void Router::connect(Pool& pool, unsigned most) try {
   const std::size_t wanted = pool.reachable ? widths_[pool.shard] : 1;
   if (pool.links.size() >= wanted || now_ < pool.connect_at) return;
   if (!pool.reachable) pool.connect_at = now_ + kReconnectAfter;
-  if (!pool.endpoint || !pool.reachable) pool.endpoint = os::Endpoint::resolve(pool.address);
+  if ((!pool.endpoint || !pool.reachable) && !resolve(pool)) return;
 
   for (unsigned opened = 0; opened < most && pool.links.size() < wanted; ++opened) {
     os::Fd socket = os::start_connect(*pool.endpoint);
