@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kCheckEvery = 2ms;
 constexpr Duration kClientsMovedAfter = 200ms;
 constexpr Duration kMaxRedirecting = 2s;
+// A client may take this long to reach the heir, as when it looks up a name, and still send here afterwards.
+constexpr Duration kStragglersMovedAfter = 3s;
 constexpr Duration kSubscribersMovedAfter = 600ms;
 // When a whole cluster stops, replicas acknowledge for this long, so that primaries can answer what they
 // hold.
@@ -49,6 +51,7 @@ void Shutdown::leave() {
   if (begun()) return os::log_info("Still handing over. SIGINT stops this node at once");
   os::log_info("Handing over before stopping");
   stage_ = Stage::kLeaving;
+  if (parts_.replica.leading()) handing_over_since_ = os::now();
   parts_.agent.ask("LEAVE", "", [this](const cluster::Answer&) {
     if (stage_ != Stage::kLeaving) return;
     feeds_gateways_ = std::ranges::any_of(parts_.clients.all(),
@@ -71,14 +74,26 @@ void Shutdown::close() {
   for (const auto& [id, client] : parts_.clients.all()) client->dispatcher.finish(*client);
 }
 
+// Clients have been redirected, and one that was active meanwhile still has its connection. A write that
+// crosses the closing of that connection would be in doubt. A gateway can send such a write again.
+bool Shutdown::has_stragglers() const {
+  return parts_.service.admission.last_redirect() >= handing_over_since_ &&
+         std::ranges::any_of(parts_.clients.all(), [this](const auto& entry) {
+           const Connection& client = *entry.second;
+           return client.active_at >= handing_over_since_ && !client.gateway && !client.tool;
+         });
+}
+
 bool Shutdown::stage_complete(Instant now) const {
   const Duration spent = now - entered_at_;
   switch (stage_) {
-    case Stage::kRedirecting:
+    case Stage::kRedirecting: {
       if (feeds_gateways_ && std::min(spent, now - parts_.executor.questioned_at()) < kSubscribersMovedAfter)
         return false;
-      return spent >= kMaxRedirecting ||
-             std::min(spent, now - parts_.service.admission.last_redirect()) >= kClientsMovedAfter;
+      const Duration quiet = std::min(spent, now - parts_.service.admission.last_redirect());
+      if (spent < kMaxRedirecting && quiet < kClientsMovedAfter) return false;
+      return quiet >= kStragglersMovedAfter || !has_stragglers();
+    }
     case Stage::kConfirming:
       return spent >= kLeastConfirming && parts_.service.replies.empty();
     case Stage::kClosing:

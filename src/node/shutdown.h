@@ -43,12 +43,14 @@ class Shutdown {
   void stop_serving();
   void close();
   void enter(Stage stage, Duration limit);
+  bool has_stragglers() const;
   bool stage_complete(Instant now) const;
 
   const Parts parts_;
   net::ReadWatch signals_;
   Stage stage_ = Stage::kServing;
   bool feeds_gateways_ = false;
+  Instant handing_over_since_ = kNever;  // Only if it was a primary.
   Instant entered_at_;
   Instant deadline_;
 };

@@ -88,6 +88,18 @@ def test_a_needed_node_serves_through_sigterm_until_it_can_be_spared(make_cluste
     assert cluster.call("INCR", "k", timeout=5) == 2
 
 
+def test_a_stopping_node_still_redirects_a_client_that_is_slow_to_move(make_cluster):
+    primary = make_cluster(shards=1).primary()
+    with primary.connect() as client:
+        primary.signal(signal.SIGTERM)
+        while (reply := client.call("SET", "k", 1)) == "OK" or reply.code == "TRYAGAIN":
+            pass
+        assert reply.code == "MOVED"
+        time.sleep(0.5)  # The client looks up the heir's name.
+        assert client.call("SET", "other", 1).code == "MOVED"
+    assert primary.wait_down() == 0
+
+
 def test_sigint_stops_a_needed_node(make_cluster):
     cluster = make_cluster(shards=1)
     _, needed, first = cluster.copies()
