@@ -14,6 +14,8 @@
 #include <memory>
 #include <stdexcept>
 
+#include "os/clock.h"
+
 namespace quorate::os {
 namespace {
 
@@ -153,12 +155,20 @@ int socket_error(int socket) {
 }
 
 Fd connect_tcp(const Address& address, Duration timeout) {
-  const Endpoint endpoint = Endpoint::resolve(address);
-  Fd socket = start_connect(endpoint);
-  int error = errno;
-  if (socket) error = wait_for(socket.get(), POLLOUT, timeout) ? socket_error(socket.get()) : ETIMEDOUT;
-  if (error != 0) throw std::system_error(error, std::generic_category(), "connecting to " + address.text());
-  return socket;
+  constexpr std::ptrdiff_t kMostShares = 4;
+  const std::vector<Endpoint> endpoints = Endpoint::resolve_all(address);
+  const Instant deadline = now() + timeout;
+  std::ptrdiff_t left = std::ssize(endpoints);
+  int first_error = 0;
+  for (const Endpoint& endpoint : endpoints) {
+    const Duration share = (deadline - now()) / std::min(left--, kMostShares);
+    Fd socket = start_connect(endpoint);
+    int error = errno;
+    if (socket) error = wait_for(socket.get(), POLLOUT, share) ? socket_error(socket.get()) : ETIMEDOUT;
+    if (error == 0) return socket;
+    if (first_error == 0) first_error = error;
+  }
+  throw std::system_error(first_error, std::generic_category(), "connecting to " + address.text());
 }
 
 bool wait_for(int fd, short events, Duration timeout) {

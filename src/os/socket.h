@@ -60,7 +60,8 @@ int socket_error(int socket);
 // The input that waits in the kernel.
 std::size_t unread_bytes(int socket);
 
-// Resolves, connects and waits for the outcome. Throws std::runtime_error, naming the address.
+// Tries a name's addresses in turn, each for a share of `timeout`. Throws std::runtime_error, naming the
+// address.
 Fd connect_tcp(const Address& address, Duration timeout);
 
 // Waits for poll(2) `events`, an error or a hang-up. Returns false if the time runs out first.

@@ -83,3 +83,13 @@ def test_a_node_whose_name_lags_is_a_sound_copy_but_is_not_ready_and_does_not_le
     assert node in cluster.replicas(0) and not node.admin("NODE")["ready"]
     pods.publish(node)
     cluster.wait_healthy()
+
+
+def test_a_tool_goes_on_to_a_names_other_addresses(make_pods):
+    pods = make_pods(1)
+    node = pods.cluster.nodes[2]
+    silent, refusing = (each.host for each in pods.cluster.nodes[:2])
+    drop_packets(f"ip daddr {silent} tcp dport {node.port}")
+    with pods.hosts.open("a") as hosts:
+        hosts.writelines(f"{host} all.test\n" for host in (silent, refusing, node.host))
+    assert "pod2.test" in pods.cluster.run("status", f"all.test:{node.port}", "--json").stdout
