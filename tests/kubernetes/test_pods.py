@@ -1,0 +1,193 @@
+"""The chart's pods under Kubernetes's own controllers, with a checked load."""
+
+import pytest
+from control_plane import HERE, NAMESPACE, Refused
+from harness import wait_until
+from kubelet import MACHINES, RACK, ZONE, fetch
+from release import GATEWAYS, NODES, PATIENCE
+
+
+def by_pod(status):
+    return {node["address"].split(".")[0]: node for node in status["nodes"] if not node["failed"]}
+
+
+def finish_with_no_error(loads):
+    assert [load.finish()["errors_by_cause"] for load in loads] == [{}] * len(loads)
+
+
+def test_a_rolling_update_with_client_certificates_and_slow_names_costs_no_error(release):
+    tls = {"secret": release.add_certificate(), "clientCertificates": True}
+    users = release.add_secret("users", {"users.acl": "user trips on >word ~trip:* +@all\n"})
+    release.apply(
+        "--wait",
+        "--wait-for-jobs",
+        shards=1,
+        spares=1,
+        gateways={"count": 1},
+        tls=tls,
+        auth={"usersSecret": users},
+    )
+    release.wait_settled()
+    for pod in release.pods("node") + release.pods("gateway"):
+        port = int(pod.metadata["annotations"]["prometheus.io/port"])
+        assert pod.probe("livenessProbe")[0] == fetch(pod.sandbox.address, port, "/metrics")[0] == 200
+
+    assert release.pods("node")[0].execute("quorate", "status", NODES)[0] == 0
+    old, cluster = release.pods("node"), release.status()["cluster"]
+    loads = [release.load(NODES), release.load(GATEWAYS)]
+    release.kubelet.names.delay = 0.6
+    release.apply(nodes={"settings": {"maxclients": 1_000_000}})
+    release.wait_settled()
+    assert [pod.process.wait_down() for pod in old] == [0] * 4
+    finish_with_no_error(loads)
+    assert release.status()["cluster"] == cluster
+
+
+def test_all_pods_are_killed_and_one_stays_pending(release):
+    release.install(shards=3, spares=0, nodes={"settings": {"restart-wait": "3s"}})
+    delete_all_but_hold_one_back(release, {"gracePeriodSeconds": 0})
+
+
+def test_all_pods_are_deleted_and_one_stays_pending(release):
+    release.install(shards=3, spares=1, nodes={"settings": {"restart-wait": "3s"}})
+    delete_all_but_hold_one_back(release, None)
+
+
+def delete_all_but_hold_one_back(release, options):
+    before, old, (gateway,) = release.status(), release.pods("node"), release.pods("gateway")
+    loads = [release.load(address, timeout=3) for address in (NODES, GATEWAYS)]
+    held = next(pod for pod in old if by_pod(before)[pod.name]["role"] == "primary")
+    release.kubelet.held.add(held.name)
+    release.api.call("DELETE", f"{HERE}/pods", options)
+    for pod in old:
+        pod.process.wait_down(PATIENCE)
+        release.wait_replaced(pod)
+    gateway.process.wait_down(PATIENCE)
+    release.wait(release.serves, "every slot to be served")
+    for load in loads:
+        load.wait_served()
+    release.apply()
+    release.wait(release.job_succeeded, "the job's second run")
+    for load in loads:
+        load.finish()
+    assert release.api.call("GET", held.path)["status"]["phase"] == "Pending"
+
+    release.kubelet.held.clear()
+    release.wait_ready(release.wait_replaced(held))
+    release.wait_settled()
+    assert release.status()["cluster"] == before["cluster"]
+
+
+def test_stale_names_hold_an_update_back_and_cost_no_error(release):
+    release.install()
+    names, old, load = release.kubelet.names, release.pods("node"), release.load(GATEWAYS)
+    names.stale, service = dict(names.current), NODES.split(":")[0]
+    release.apply(nodes={"annotations": {"restarted": "yes"}})
+    for number in 2, 1, 0:
+        new = release.wait_replaced(old[number])
+        release.wait(
+            lambda new=new: "has not reached this node" in new.probe("readinessProbe")[1], "its reason"
+        )
+        assert all(pod.process.running for pod in old[:number])
+        if number == 1:  # The Service's name gives two silent addresses, and then a live one.
+            names.stale[service] = [pod.sandbox.address for pod in reversed(old)]
+            release.apply(gateways={"count": 2})
+            release.wait(lambda: release.rolled_out("deployments/quorate-gateway"), "a new gateway")
+        names.stale[f"{new.name}.{service}"] = [new.sandbox.address]
+    release.wait_settled()
+    finish_with_no_error([load])
+
+
+def test_every_volume_is_emptied_in_turn_as_fast_as_the_budget_allows(release):
+    release.install()
+    old, before = release.pods("node"), by_pod(release.status())
+    for pod in old:  # Each claim lasts until its pod has gone.
+        release.api.call("DELETE", f"{HERE}/persistentvolumeclaims/data-{pod.name}")
+    loads = [release.load(NODES), release.load(GATEWAYS)]
+
+    def evict(pod):
+        eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod.name}}
+        return release.api.call("POST", f"{pod.path}/eviction", eviction)
+
+    release.kubelet.held.add(old[0].name)
+    for pod in old:
+        release.wait(lambda pod=pod: evict(pod), "the budget")
+        if pod is old[0]:
+            assert pod.process.wait_down() == 0
+            with pytest.raises(Refused, match="disruption budget"):
+                evict(old[1])
+            release.kubelet.held.clear()
+    for pod in old:
+        release.wait_ready(release.wait_replaced(pod))
+    finish_with_no_error(loads)
+    assert all(node["id"] != before[name]["id"] for name, node in by_pod(release.status()).items())
+
+
+def test_the_default_cluster_knows_its_places_and_its_memory_and_survives_a_new_install(release):
+    values = {"topology": {"rackLabel": RACK}}
+    release.apply(**values)
+    release.wait_settled()
+    release.wait(lambda: len(release.status()["nodes"]) == 12, "the news of every node")
+    status, old = release.status(), release.pods("node")
+    for pod in old:
+        node, machine = by_pod(status)[pod.name], pod.spec["nodeName"]
+        zone, rack = MACHINES[machine][ZONE], MACHINES[machine][RACK]
+        assert (node["host"], node["zone"], node["rack"]) == (machine, zone, f"{zone}/{rack}")
+        metrics = dict(
+            line.rsplit(" ", 1) for line in fetch(pod.sandbox.address, 9100, "/metrics")[1].splitlines()
+        )
+        assert 1 << 29 < float(metrics["quorate_memory_limit_bytes"]) < 2 << 30
+    zones = {node["id"]: node["zone"] for node in status["nodes"]}
+    assert [len({zones[copy] for copy in shard["in_sync"]}) for shard in status["shards"]] == [3] * 3
+
+    load = release.load(NODES, timeout=3)
+    assert release.helm("uninstall", "quorate").returncode == 0
+    assert [pod.process.wait_down() for pod in old] == [0] * 12
+    release.apply(**values)
+    release.wait_settled()
+    load.finish()
+    assert release.status()["cluster"] == status["cluster"]
+
+
+def test_a_cluster_grows_and_shrinks_as_the_manual_says(release):
+    release.install(topology={"from": "pod"})
+    assert {node["zone"] for node in release.status()["nodes"]} == {"zone-a", "zone-b", "zone-c"}
+    with pytest.raises(Refused, match="not found"):
+        release.api.call("GET", f"/apis/rbac.authorization.k8s.io/v1/clusterroles/{NAMESPACE}:quorate-node")
+    load = release.load(GATEWAYS)
+    release.apply(shards=2)
+    release.wait_settled()
+    release.tool("reshard", "--shards", "2", "--yes")
+    assert [shard["slot_count"] for shard in release.status()["shards"]] == [8192] * 2
+
+    assert "must stay 2" in release.try_apply(replicas=3).stderr
+    assert "cannot turn TLS on" in release.try_apply(tls={"secret": "tls"}).stderr
+    assert "set shrinkTo=3" in release.try_apply(shards=1).stderr
+    release.tool("reshard", "--shards", "1", "--yes")
+    leaving = release.pods("node")[3:]
+    for pod in leaving:
+        release.tool("drain", "--node", f"{pod.name}.{NODES}")
+    release.apply(shards=1, shrinkTo=3)
+    assert [pod.process.wait_down() for pod in leaving] == [0] * 3
+    release.wait_settled()
+    release.wait(lambda: len(by_pod(release.status())) == 3, "the others to be FAIL")
+    for pod in leaving:
+        release.tool("forget", f"{pod.name}.{NODES}")
+    finish_with_no_error([load])
+
+
+def test_gateways_are_replaced_with_no_wrong_answer(release):
+    secret = release.add_secret("quorate-auth", {"password": "word\n", "cluster-secret": "s" * 32})
+    release.install(auth={"secret": secret}, topology={"from": "nowhere"})
+    (old,), nodes, load = release.pods("gateway"), release.pods("node"), release.load(GATEWAYS)
+    release.apply(gateways={"settings": {"hold-time": 7.5}})
+    assert old.process.wait_down(PATIENCE) == 0
+    load.wait_served()
+    assert all(cause.startswith("write in doubt") for cause in load.finish()["errors_by_cause"])
+    assert release.pods("node") == nodes
+
+
+def test_a_node_does_not_start_without_a_label_that_it_needs(release):
+    release.apply(shards=1, spares=0, gateways={"count": 0}, topology={"rackLabel": "example.com/row"})
+    wait_until(lambda: release.kubelet.crashes, "a pod to fail", PATIENCE)
+    assert "the machine has no label example.com/row" in release.kubelet.crashes[0]
