@@ -40,7 +40,7 @@ class Load:
         }
         words = options.split()
         words += [f"{name}={value}" for name, value in defaults.items() if name not in words]
-        self._bench = BenchRun([shard.primary.address, "--await-input", *words], shard.folder / "bench")
+        self._bench = BenchRun([shard.address(), "--await-input", *words], shard.folder / "bench")
         self._bench.after_preload(
             lambda: (wait_until(shard.at_rest, "the preload's compaction", 300), prepare())
         )

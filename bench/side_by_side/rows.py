@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from . import experiments, families, upkeep
+from . import disk, experiments, families, upkeep
 from .load import Figures, Load, Setup
 from .servers import Layout, Shard
 
@@ -20,7 +20,12 @@ class Row:
 
 
 def traffic(
-    name: str, options: str, peer_waits: bool = False, floor: bool = False, fewer_keys: int = 1
+    name: str,
+    options: str,
+    peer_waits: bool = False,
+    floor: bool = False,
+    fewer_keys: int = 1,
+    layout: Layout = ONE_SHARD,
 ) -> Row:
     """Quorate's replies are always confirmed by both replicas. A peer's are only if `peer_waits`."""
 
@@ -29,7 +34,7 @@ def traffic(
         figures = Load(shard, setup, f"{options} --keys {max(setup.keys // fewer_keys, 100)}{wait}").figures()
         return {name: figures[name] for name in ("ops/cpu-s", "ops/s", "p99 ms")}
 
-    return Row(name, measure, floor)
+    return Row(name, measure, floor, layout)
 
 
 def steady(
@@ -93,6 +98,16 @@ ROWS = [
         f"--workload get=2,set=1 --value-size 80 --largest-value-size 32768 {PIPELINE_8}",
         fewer_keys=15,
     ),
+    traffic("cache-p8", f"--workload get=4,set=1 {PIPELINE_8}"),
+    traffic("sessions-p8", f"--workload get,set {MIXED_SIZES} 400 {PIPELINE_8}"),
+    traffic("counters-p8", f"--workload incr=3,hincrby=3,zadd=1,get=3 {PIPELINE_8}"),
+    traffic("gateway-tollgate-p8", PIPELINE_8, layout=Layout(gateway=True)),
+    traffic(
+        "gateway-values-mixed-p8",
+        f"--workload get=2,set=1 {MIXED_SIZES} 32768 {PIPELINE_8}",
+        fewer_keys=15,
+        layout=Layout(gateway=True),
+    ),
     traffic("watch-p8", f"--workload watch {PIPELINE_8}"),
     traffic("lua-p8", f"--workload evalsha {PIPELINE_8}"),
     traffic("set-wait", "--workload set --connections 200", peer_waits=True),
@@ -124,6 +139,7 @@ ROWS = [
     Row("bytes-ttl", partial(experiments.bytes_per_key, experiments.string_with_ttl, 3)),
     Row("bytes-hash", partial(experiments.bytes_per_key, experiments.small_hash, 1)),
     Row("bytes-connection", experiments.bytes_per_connection),
+    Row("disk-bytes", disk.bytes_written),
     Row("catch-up", experiments.catch_up),
     Row("tail-quiet", partial(experiments.tail, experiments.quiet)),
     Row("tail-snapshot", partial(experiments.tail, experiments.snapshot)),

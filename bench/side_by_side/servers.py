@@ -35,6 +35,7 @@ class Server:
 class Layout:
     shards: int = 1  # They share the machine and its disk.
     peer_syncs: bool = False  # Whether a peer syncs a log before every reply.
+    gateway: bool = False  # Whether Quorate's clients go through a gateway, whose time then counts too.
     sync_delay_us: int = 0  # Added to every sync of every server.
 
 
@@ -59,6 +60,10 @@ class Shard:
 
     def in_sync(self) -> bool:
         return True
+
+    def address(self) -> str:
+        """Where the load goes."""
+        return self.primary.address
 
     def running(self) -> list[Process]:
         return [process for process in self.processes if process.running]
@@ -113,6 +118,11 @@ class QuorateShard(Shard):
     def form(self) -> None:
         self._cluster.create(shards=self.layout.shards, replicas=2)
         self.primary = self._cluster.primary()
+        if self.layout.gateway:
+            self.processes = [*self.processes, self._cluster.add_gateway()]
+
+    def address(self) -> str:
+        return self._cluster.gateways[0].address if self.layout.gateway else self.primary.address
 
     def in_sync(self) -> bool:
         return all(len(run) == 2 + 3 for run in self.primary.call("CLUSTER", "SLOTS", timeout=120))

@@ -10,10 +10,12 @@ namespace {
 // data while snapshots then average no more than this rate. Under faster writes it grows to the data's size
 // or, where that is little disk, to this multiple.
 constexpr std::uint64_t kShortLog = 8;
-constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
+constexpr std::uint64_t kCompactedBytesPerMicrosecond = 3;
 constexpr std::uint64_t kLongLog = 8;
 // A log of this many times the longest waits for its turn no more.
 constexpr std::uint64_t kOverdue = 2;
+// Spares that the log has not used in this many times the last gap between compactions are not needed.
+constexpr int kCyclesOfSpares = 3;
 // One copy's disk slows its shard for no longer than this.
 constexpr Duration kLongestWaitForRoom = 5s;
 
@@ -23,7 +25,12 @@ CompactionPolicy::CompactionPolicy(const Options& options, const Dataset& datase
                                    Random& random)
     : options_(options), dataset_(dataset), disk_(disk), random_(random), slack_(1 + random.fraction() / 2) {}
 
+void CompactionPolicy::expect_more_log(Instant now) {
+  spares_expire_at_ = now + kCyclesOfSpares * (now - std::exchange(cycle_began_at_, now));
+}
+
 void CompactionPolicy::began() {
+  spares_expire_at_ = {};
   work_at_snapshot_ = dataset_.hidden_work();
   most_before_ = std::max(most_before_, std::exchange(most_data_, dataset_.snapshot_bytes()));
 }
@@ -63,6 +70,18 @@ bool CompactionPolicy::has_room_for_old_log() const {
   const std::uint64_t logs = disk_.old_log().space + disk_.log_space();
   return !disk_.failing() &&
          (!space || 2 * logs + dataset_.snapshot_bytes() / 2 + space_needed(*space) < space->available);
+}
+
+// They take no more than the next log can, and at most half of what the next compaction leaves free.
+std::uint64_t CompactionPolicy::spare_bytes(Instant now) const {
+  if (now >= spares_expire_at_ || disk_.failing()) return 0;
+  const std::uint64_t data = dataset_.snapshot_bytes();
+  const std::uint64_t least = options_.compact_after_bytes;
+  const std::uint64_t next_log = 2 * std::max({data, least, kLongLog * std::min(data, least)});
+  const std::optional<Disk::Space> space = disk_.space();
+  if (!space) return next_log;
+  const std::uint64_t needed = data / 2 + space_needed(*space);
+  return std::min(next_log, (space->available - std::min(space->available, needed)) / 2);
 }
 
 CompactionPolicy::Due CompactionPolicy::due(Instant now) const {

@@ -15,13 +15,16 @@ class CompactionPolicy {
 
   // Call it in every turn, also while loading.
   void note_data() { most_data_ = std::max(most_data_, dataset_.snapshot_bytes()); }
-  void loaded(Instant now) { compacted_at_ = now; }
+  void loaded(Instant now) { compacted_at_ = cycle_began_at_ = now; }
   void began();
+  void expect_more_log(Instant now);  // After began(), if the log's length was the reason.
   void published(Instant now);
   enum class Due { kNo, kInTurn, kAtOnce };
   Due due(Instant now) const;
   // For the log that snapshots have replaced. That is given up well before anything else is short.
   bool has_room_for_old_log() const;
+  // How much of that log may stay as spares, for new log to be written over it.
+  std::uint64_t spare_bytes(Instant now) const;
 
   void judge_room(bool compacting, Instant now);
   Room room() const { return room_; }
@@ -40,6 +43,8 @@ class CompactionPolicy {
   std::uint64_t most_data_ = 0;         // Since then. The files hold that much, though it may be deleted.
   std::uint64_t most_before_ = 0;       // The same, for the snapshot that is being replaced.
   Instant compacted_at_{};              // Or loaded.
+  Instant cycle_began_at_{};
+  Instant spares_expire_at_{};
   Room room_ = Room::kEnough;
   Instant waited_for_since_ = kNever;
 };

@@ -77,7 +77,7 @@ struct View {
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
   bool contested = false;  // A copy outside `in_sync` may take over, so the voters confirm each round (S19).
-  bool encrypts_ring = false;        // No node can go back to a release that reads only plain rings.
+  bool third_level = false;  // No node can go back to a release that knows only plain rings and new files.
   std::optional<Member> logger;      // It syncs every write, in place of a second copy (L1).
   std::optional<Offset> anchor;      // While the shard may have a logger: where its tail must begin (L2).
   std::optional<TailSource> splice;  // While the shard has no live copy: a tail for this copy to append (L4).

@@ -61,6 +61,8 @@ Instant Copy::turn(Instant now, bool contested) {
       break;
   }
   start_snapshot_if_due(now);
+  thrift_.spare_bytes = compaction_.spare_bytes(now);
+  disk_.set_thrift(thrift_);
   compaction_.judge_room(!snapshotter_.idle(), now);
   const Instant next = stream_.dataset.load_has_room() ? snapshotter_.walk(now) : now + kPollLoadEvery;
   publish_snapshot(contested);
@@ -172,6 +174,14 @@ Offset Copy::reach() const {
                   std::max(log_index_.start().value_or(end()), back(longest_replay(needs_a_copy_))));
 }
 
+void Copy::count_copies(const View& view) {
+  absent_copies_ = view.copies - std::min<std::size_t>(view.copies, view.in_sync.size());
+  needs_a_copy_ = view.in_sync.size() < view.min_copies;
+  thrift_.physical_sectors = view.third_level;
+  // F4: a shard's only log proves nothing if it looks frayed.
+  thrift_.blank_end = !view.third_level || (view.in_sync.size() < 2 && !QUORATE_BROKEN("F4_blank_end"));
+}
+
 void Copy::tend_old_log() {
   retention_.count_absent(absent_copies_, end());
   if (retention_.keeps() &&
@@ -188,7 +198,10 @@ void Copy::start_snapshot_if_due(Instant now) {
   if (!whole_ && !stream_.shard && !free_disk_) return;
   const Due due = !whole_ || compaction_asked_ ? Due::kAtOnce : compaction_.due(now);
   awaits_turn_ = due == Due::kInTurn && !has_turn_;
-  if (due != Due::kNo && !awaits_turn_) begin_snapshot(true);
+  if (due == Due::kNo || awaits_turn_) return;
+  const bool routine = whole_ && !compaction_asked_;
+  begin_snapshot(true);
+  if (routine) compaction_.expect_more_log(now);
 }
 
 void Copy::begin_snapshot(bool walk) {

@@ -69,10 +69,7 @@ class Copy {
                                              : Compaction::kNone;
   }
   void set_compaction_turn(bool its_turn) { has_turn_ = its_turn; }
-  void count_copies(const View& view) {
-    absent_copies_ = view.copies - std::min<std::size_t>(view.copies, view.in_sync.size());
-    needs_a_copy_ = view.in_sync.size() < view.min_copies;
-  }
+  void count_copies(const View& view);
   // As Brake::write_limit, for its own snapshot.
   Offset write_limit(Instant now) { return snapshotter_.write_limit(now); }
 
@@ -214,6 +211,7 @@ class Copy {
   std::size_t absent_copies_ = 1;  // Until a View says.
   bool needs_a_copy_ = false;
   LogRetention retention_;
+  Disk::Thrift thrift_;
 
   bool compaction_asked_ = false;
   bool awaits_turn_ = false;

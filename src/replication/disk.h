@@ -35,7 +35,7 @@ class Disk {
     bool complete = false;   // Every record that the last run kept was read: its ring survived.
     std::string damage;      // What could not be loaded. Its files are set aside before the log's next write.
     std::string torn_block;  // Where the log ends in a block that is not whole, if it does.
-    bool frayed = false;     // Something unreadable follows its end: a torn write, or a damaged one.
+    bool frayed = false;  // Something unreadable follows its end: a torn or damaged write, or a spare's past.
   };
   enum class Ending {
     kAfterLastRecord,
@@ -43,13 +43,20 @@ class Disk {
     kUnusable,  // The same as the first, but what was loaded has been thrown away.
   };
   struct Space {
-    std::uint64_t available = 0;  // Free, or taken by the snapshot that is being written.
+    std::uint64_t available = 0;  // Free, or taken by spares and by the snapshot that is being written.
     std::uint64_t margin = 0;     // What to allow for writes that are under way, on a disk of this size.
   };
   // The log that the published snapshot has replaced, as far as it is kept.
   struct OldLog {
     LogMark start;  // A cursor can read from here on.
     std::uint64_t space = 0;
+  };
+  // How the log may save the disk some writing. The defaults save none, as they must below protocol level 3.
+  struct Thrift {
+    bool physical_sectors = false;  // A write is padded to those, and not to a page.
+    // Only zeros may follow the log's end, so that it loads as frayed only if it is. That rules out spares.
+    bool blank_end = true;
+    std::uint64_t spare_bytes = 0;  // How much replaced log may stay, for new log to be written over it.
   };
   enum class Snapshot { kNone, kWriting, kPublished, kFailed };
 
@@ -92,6 +99,7 @@ class Disk {
   virtual void encrypt_ring() = 0;
   // Says whether the synced log has every write that this copy will have acknowledged.
   virtual void set_ring_dispensable(bool dispensable) = 0;
+  virtual void set_thrift(const Thrift& thrift) = 0;
   // Records up to here outlive the machine's power.
   virtual LogMark synced() const = 0;
   virtual void request_sync() = 0;

@@ -36,6 +36,8 @@ class File {
 
   // A power of two, which is 1 for a file that is held in memory.
   virtual std::size_t sector_bytes() const = 0;
+  // From now on, that is as small as the disk allows. Until then a real file has a page.
+  virtual void use_physical_sectors() {}
   // Whether the data thread may use the next two, for whole sectors. Ask after write_sectors().
   virtual bool writes_without_blocking() const = 0;
   // Starts a write that makes its own bytes durable. They must not change, nor the file be used, until it

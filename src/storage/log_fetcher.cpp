@@ -93,7 +93,9 @@ void LogFetcher::read(Job& job) {
       at = job.from + job.records.size();
       just_opened = false;
     } else if (before) {
+      const std::uint64_t end = job.block->position + job.block->payload.size();
       job.block = job.blocks->next_in_log();
+      if (job.block && job.block->position != end) job.block.reset();  // Of another use of the file.
     } else if (std::exchange(just_opened, true) || !open_segment(job, at)) {
       return;
     }

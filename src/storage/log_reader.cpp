@@ -81,7 +81,10 @@ bool LogReader::read_block() {
   const std::uint64_t padding_at = blocks_->at();
   const std::optional<Block> block = blocks_->next_in_log();
   block_at_ = blocks_->at() - (block ? kBlockHeaderBytes + block->payload.size() : 0);
-  if (!block || block->position != files_end_) return false;
+  if (!block) return false;
+  called_synced_ = std::max(called_synced_, block->mark);
+  const bool stale = block->position < files_end_ && QUORATE_BROKEN("N2_stale_block");
+  if (block->position != files_end_ && !stale) return false;
   if (padding_at == 0 || block->mark >= block->position) tail_.clear();
   const std::string_view payload = block->payload.substr(0, limit() - files_end_);
   records_ = payload.substr(std::min(payload.size(), position_ - files_end_));
@@ -98,7 +101,7 @@ std::string LogReader::place() const {
 
 // As far as the snapshot, the last segment's name and later blocks tell.
 std::uint64_t LogReader::furthest_synced() {
-  std::uint64_t synced = std::max(start_, live_.back().start);
+  std::uint64_t synced = std::max({start_, live_.back().start, called_synced_});
   while (const std::optional<Block> later = blocks_->next_after_damage())
     synced = std::max(synced, later->mark);
   return synced;

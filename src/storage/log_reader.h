@@ -77,9 +77,10 @@ class LogReader {
   std::optional<BlockReader> blocks_;
   std::uint64_t block_at_ = 0;  // Where in its file the latest block that it tried to read begins.
   std::uint64_t overhead_ = 0;
-  std::uint64_t files_end_ = 0;  // Of the blocks read so far.
-  std::string_view records_;     // Not yet returned.
-  std::uint64_t position_;       // Of records_.
+  std::uint64_t called_synced_ = 0;  // By any block that was read, even out of its place.
+  std::uint64_t files_end_ = 0;      // Of the blocks read so far.
+  std::string_view records_;         // Not yet returned.
+  std::uint64_t position_;           // Of records_.
   std::uint64_t last_position_;
   std::uint64_t marked_position_ = 0;
   // The last records read, from the latest place that a block calls synced. It ends with records_.

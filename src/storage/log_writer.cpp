@@ -8,10 +8,11 @@
 
 namespace quorate::storage {
 
-LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& options, const Signals& signals,
-                     RingId ring)
+LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, SpareSegments& spares, const Options& options,
+                     const Signals& signals, RingId ring)
     : files_(files),
       memory_(memory),
+      spares_(spares),
       options_(options),
       signals_(signals),
       ring_id_(ring),
@@ -20,7 +21,7 @@ LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& opt
       ring_(memory.create_private(options.ring_bytes)) {}
 
 void LogWriter::start(const LogResumption& resumption) {
-  segments_.emplace(files_, options_, resumption, ring_id_);
+  segments_.emplace(files_, spares_, options_, resumption, ring_id_);
   old_ring_ = resumption.old_ring;
   earlier_rings_ = resumption.earlier_rings;
   started_at_ = resumption.segment.start;
@@ -87,9 +88,12 @@ void LogWriter::begin_turn() {
 }
 
 Instant LogWriter::end_turn(Instant now) {
-  if (!segments_ || writer_ != Writer::kNone || synced_ == end_) return kNever;
+  if (!segments_ || writer_ != Writer::kNone) return kNever;
+  segments_->set_thrift(thrift_);
+  const bool must_move = segments_->must_leave_spare();
+  if (synced_ == end_ && !must_move) return kNever;
   write_at_ = std::min(write_at_, now + (failing() ? options_.retry_after : options_.sync_every));
-  const bool urgent = sync_wanted_ > synced_ || filling() || !overflow_.empty();
+  const bool urgent = sync_wanted_ > synced_ || filling() || !overflow_.empty() || must_move;
   if (now < write_at_ && (failing() || !urgent)) return write_at_;
   begin_write();
   return writer_ == Writer::kNone ? now : kNever;

@@ -18,8 +18,8 @@ namespace quorate::storage {
 
 class LogWriter {
  public:
-  LogWriter(FileSystem& files, SharedMemory& memory, const Options& options, const Signals& signals,
-            RingId ring);
+  LogWriter(FileSystem& files, SharedMemory& memory, SpareSegments& spares, const Options& options,
+            const Signals& signals, RingId ring);
 
   // ---- The data thread ----
 
@@ -30,6 +30,7 @@ class LogWriter {
   void encrypt_ring();
   void set_ring_dispensable(bool dispensable) { shared_.set_dispensable(dispensable); }
   std::uint64_t overhead() const { return segments_ ? segments_->overhead() : 0; }
+  void set_thrift(const replication::Disk::Thrift& thrift) { thrift_ = thrift; }
   void request_sync();
   void begin_turn();
   Instant end_turn(Instant now);
@@ -73,6 +74,7 @@ class LogWriter {
 
   FileSystem& files_;
   SharedMemory& memory_;
+  SpareSegments& spares_;
   const Options& options_;
   const Signals& signals_;
   const RingId ring_id_;
@@ -87,6 +89,7 @@ class LogWriter {
   std::deque<Waiting> overflow_;  // Records that wait for room in the ring.
   std::uint64_t sync_wanted_ = 0;
   std::uint64_t writing_to_ = 0;  // As kKernel.
+  replication::Disk::Thrift thrift_;
   Instant write_at_ = kNever;
   bool earlier_rings_forgotten_ = false;
 

@@ -14,6 +14,7 @@
 
 #include "base/check.h"
 #include "storage/pages.h"
+#include "storage/sectors.h"
 
 namespace quorate::storage {
 namespace {
@@ -65,7 +66,8 @@ class PosixFile final : public File {
       return ::pwritev(fd_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(at));
     });
     for (const std::string_view part : parts) {
-      if (done < part.size()) put(at + done, part.substr(done), false);
+      // The cache would write a whole page, with any sectors of it that are synced.
+      if (done < part.size()) put(at + done, part.substr(done), sector_bytes() < kPageBytes);
       done -= std::min(done, part.size());
       at += part.size();
     }
@@ -77,7 +79,11 @@ class PosixFile final : public File {
     name_ = std::filesystem::path(name_).replace_filename(name);
   }
 
-  std::size_t sector_bytes() const override { return in_memory_ ? 1 : kPageBytes; }
+  std::size_t sector_bytes() const override { return in_memory_ ? 1 : physical_sector_.value_or(kPageBytes); }
+
+  void use_physical_sectors() override {
+    if (!physical_sector_) physical_sector_ = physical_sector_of(fd_);
+  }
 
   // The kernel would give a cached write to a thread of its own, which is no better than the log's.
   bool writes_without_blocking() const override {
@@ -165,6 +171,7 @@ class PosixFile final : public File {
   const os::Fd fd_;
   std::string name_;
   const bool in_memory_;
+  std::optional<std::size_t> physical_sector_;
   std::atomic<bool> direct_ = false;
   os::AsyncWriter* const writer_;
   bool writing_ = false;

@@ -61,7 +61,8 @@ std::vector<std::string> PosixFileSystem::list() {
 }
 
 std::unique_ptr<File> PosixFileSystem::open(const std::string& name) {
-  return adopt_file(open_file(folder_ / name, mode_ == Mode::kReadOnly ? O_RDONLY : O_RDWR), folder_ / name);
+  return adopt_file(open_file(folder_ / name, mode_ == Mode::kReadOnly ? O_RDONLY : O_RDWR), folder_ / name,
+                    writer_);
 }
 
 std::unique_ptr<File> PosixFileSystem::create(const std::string& name) {

@@ -17,9 +17,10 @@ std::uint64_t round_up(std::uint64_t bytes, std::size_t unit) { return (bytes + 
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(FileSystem& files, const Options& options, const LogResumption& resumption,
-                             RingId ring)
+SegmentWriter::SegmentWriter(FileSystem& files, SpareSegments& spares, const Options& options,
+                             const LogResumption& resumption, RingId ring)
     : files_(files),
+      spares_(spares),
       options_(options),
       damage_(resumption.damage),
       carried_(resumption.carried),
@@ -28,9 +29,8 @@ SegmentWriter::SegmentWriter(FileSystem& files, const Options& options, const Lo
       overhead_(resumption.overhead) {}
 
 void SegmentWriter::write(const Ring::Slice& payload) {
-  if (durable_.in_file >= options_.segment_bytes) {
+  if (durable_.in_file != 0 && segment_has_ended()) {
     file_.reset();
-    prepared_ = 0;
     durable_ = {.in_log = durable_.in_log};
     segment_ = {segment_.number + 1, durable_.in_log, segment_.ring};
   }
@@ -41,7 +41,12 @@ void SegmentWriter::write(const Ring::Slice& payload) {
     if (damage_) files_.set_aside(damage_->files, damage_->what);
     tidied_ = true;
   }
-  if (first) file_ = files_.create(kUnfinishedSegmentName);
+  if (first) {
+    std::unique_ptr<File> spare = thrift_.blank_end ? nullptr : spares_.take_as(kUnfinishedSegmentName);
+    prepared_ = spare ? options_.segment_bytes : 0;
+    file_ = spare ? std::move(spare) : files_.create(kUnfinishedSegmentName);
+  }
+  if (thrift_.physical_sectors) file_->use_physical_sectors();
   if (payload.size() > options_.small_block_bytes && carried_.empty()) {
     const std::vector<std::string_view> parts = lay_out_in_place(payload);
     file_->write_sectors(buffer_.at(), parts);
@@ -55,6 +60,7 @@ void SegmentWriter::write(const Ring::Slice& payload) {
     files_.rename(kUnfinishedSegmentName, segment_.name());
     files_.sync_names();
     file_->renamed(segment_.name());
+    in_spare_ = prepared_ != 0;
   }
   prepared_ = written;
   advance();
@@ -63,7 +69,7 @@ void SegmentWriter::write(const Ring::Slice& payload) {
 bool SegmentWriter::begin_write(const Ring::Slice& payload) {
   const std::size_t size = kBlockHeaderBytes + payload.size();
   const std::uint64_t reach = durable_.in_file + size + kBlockHeaderBytes;  // With its padding.
-  if (durable_.in_file == 0 || durable_.in_file >= options_.segment_bytes) return false;
+  if (durable_.in_file == 0 || segment_has_ended()) return false;
   if (size > options_.small_block_bytes || (!instant() && reach > prepared_)) return false;
   if (!file_->writes_without_blocking()) return false;
   lay_out(payload);

@@ -12,6 +12,7 @@ namespace quorate::storage {
 inline const std::string kSnapshotName = "snapshot";
 inline const std::string kUnfinishedSnapshotName = "snapshot.new";
 inline const std::string kUnfinishedSegmentName = "log.new";
+inline const std::string kSparePrefix = "spare-";
 
 struct Segment {
   std::uint64_t number = 0;  // Higher is newer.

@@ -13,10 +13,12 @@ constexpr std::size_t kParcelsAtOnce = 6;
 
 }  // namespace
 
-SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
-                               const Signals& signals, std::uint64_t log_start, std::uint64_t bytes)
+SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, SpareSegments& spares, SpaceGauge& gauge,
+                               const Options& options, const Signals& signals, std::uint64_t log_start,
+                               std::uint64_t bytes)
     : files_(files),
       log_(log),
+      spares_(spares),
       gauge_(gauge),
       options_(options),
       signals_(signals),
@@ -80,6 +82,7 @@ void SnapshotWriter::step() {
       remove_old_log();
       measure_space();
     }
+    while (spares_.trim()) measure_space();
     if (gauge_.due()) measure_space();
     std::unique_lock lock(mutex_);
     if (number_ != job_.number) {
@@ -180,11 +183,10 @@ void SnapshotWriter::remove_old_log() try {
   old_log_space_ = 0;
   // The last run may have died just after it renamed its snapshot.
   if (!named_durably_) files_.sync_names();
-  const std::vector<Segment> all = list_segments(files_);
-  const std::vector<Segment> live = live_segments(all, log_start());
-  for (const Segment& segment : all) {
-    if (std::ranges::count(live, segment) == 0) files_.remove(segment.name());
-  }
+  std::vector<Segment> replaced = list_segments(files_);
+  const std::vector<Segment> live = live_segments(replaced, log_start());
+  std::erase_if(replaced, [&](const Segment& segment) { return std::ranges::count(live, segment) != 0; });
+  spares_.retire(replaced);
 } catch (const std::system_error&) {
   // The next snapshot replaces them too.
 }

@@ -21,8 +21,9 @@ class SnapshotWriter {
     bool compress = false;
   };
 
-  SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
-                 const Signals& signals, std::uint64_t log_start, std::uint64_t bytes);
+  SnapshotWriter(FileSystem& files, LogWriter& log, SpareSegments& spares, SpaceGauge& gauge,
+                 const Options& options, const Signals& signals, std::uint64_t log_start,
+                 std::uint64_t bytes);
 
   // ---- The data thread ----
 
@@ -71,12 +72,13 @@ class SnapshotWriter {
   void write(const Piece& piece, std::uint64_t log_start);
   void finish(std::uint64_t log_start, std::uint64_t overhead);
   void remove_old_log();
-  void measure_space() { gauge_.measure(log_.written(), unwritten_.at()); }
+  void measure_space() { gauge_.measure(log_.written(), unwritten_.at() + spares_.bytes()); }
   void conclude(Fate fate);
   void abandon_file();
 
   FileSystem& files_;
   LogWriter& log_;
+  SpareSegments& spares_;
   SpaceGauge& gauge_;
   const Options& options_;
   const Signals& signals_;

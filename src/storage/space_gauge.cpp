@@ -34,11 +34,11 @@ std::optional<replication::Disk::Space> SpaceGauge::space(std::uint64_t logged) 
   return replication::Disk::Space{full_at - std::min(full_at, logged), margin_};
 }
 
-void SpaceGauge::measure(std::uint64_t written, std::uint64_t unfinished_snapshot) {
+void SpaceGauge::measure(std::uint64_t written, std::uint64_t as_good_as_free) {
   due_ = false;
   const std::optional<FileSystem::Space> space = files_.space();
   if (!space) return;
-  full_at_ = written + space->free + unfinished_snapshot;
+  full_at_ = written + space->free + as_good_as_free;
   if (space->free > 4 * kReserveBytes && !std::exchange(reserved_, true))
     files_.reserve(kReserveName, kReserveBytes);
 }

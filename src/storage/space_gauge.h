@@ -30,8 +30,9 @@ class SpaceGauge {
   // ---- The snapshot's thread ----
 
   bool due() const { return due_; }
-  // `written` is the part of `logged` that the disk has. It makes the reserve once there is room.
-  void measure(std::uint64_t written, std::uint64_t unfinished_snapshot);
+  // `written` is the part of `logged` that the disk has. `as_good_as_free` is what an unfinished snapshot and
+  // spare segments take. It makes the reserve once there is room.
+  void measure(std::uint64_t written, std::uint64_t as_good_as_free);
 
  private:
   FileSystem& files_;

@@ -16,12 +16,13 @@ class Store::Parts final : public replication::Disk {
       : files_(files),
         memory_(memory),
         gauge_(files),
+        spares_(files, ring),
         options_(std::move(options)),
         signals_(std::move(signals)),
         snapshot_reader_(files),
         log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
-        log(files, memory, options_, signals_, ring),
-        snapshots(files, log, gauge_, options_, signals_, snapshot_reader_->log_start(),
+        log(files, memory, spares_, options_, signals_, ring),
+        snapshots(files, log, spares_, gauge_, options_, signals_, snapshot_reader_->log_start(),
                   snapshot_reader_->exists() ? snapshot_reader_->size() : 0),
         fetcher(files, signals_) {
     options_.segment_bytes = gauge_.fitting_segment(options_.segment_bytes);
@@ -62,6 +63,10 @@ class Store::Parts final : public replication::Disk {
   LogMark keep() override { return LogMark(log.keep()); }
   void encrypt_ring() override { log.encrypt_ring(); }
   void set_ring_dispensable(bool dispensable) override { log.set_ring_dispensable(dispensable); }
+  void set_thrift(const Thrift& thrift) override {
+    log.set_thrift(thrift);
+    if (spares_.set_limit(thrift.blank_end ? 0 : thrift.spare_bytes)) signals_.wake_snapshot();
+  }
   void begin_turn() override { log.begin_turn(); }
   Instant end_turn(Instant now) override {
     if (appending_ && gauge_.becomes_due(log.end() + log.overhead(), now)) signals_.wake_snapshot();
@@ -113,6 +118,7 @@ class Store::Parts final : public replication::Disk {
   FileSystem& files_;
   SharedMemory& memory_;
   SpaceGauge gauge_;
+  SpareSegments spares_;
   Options options_;
   const Signals signals_;
   std::optional<SnapshotReader> snapshot_reader_;

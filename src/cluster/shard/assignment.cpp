@@ -255,7 +255,7 @@ void Assignment::order_view(const Record& record) {
       .ack_after = record.ack_after,
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
   if (holds_last_data() && status_->holding.shard != view.shard) view.may_rebuild = false;
-  view.encrypts_ring = map_.level() >= kThirdProtocolLevel;
+  view.third_level = map_.level() >= kThirdProtocolLevel;
   view.wants_no_copy = wants_no_copy(map_, record);
   view.contested = !record.eligible.empty();
   if (view.contested)

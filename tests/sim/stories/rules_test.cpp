@@ -557,6 +557,7 @@ const std::map<std::string, Telling> kStories{
     {"S18_tenure", {a_dropped_copy_never_followed_the_primary_that_dropped_it, kLostWrite}},
     {"S19_voters", {a_lone_primary_is_deposed_by_an_eligible_copy, "a stale read"}},
     {"S19_accepted", {a_lone_primary_meets_a_take_over_that_only_its_voters_know, "a stale read"}},
+    {"N2_stale_block", {power_fails_under_recycled_logs, kLostWrite}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
     {"F1_seal", {[] { every_folder_is_put_back(1); }, kLostWrite}},
@@ -569,6 +570,7 @@ const std::map<std::string, Telling> kStories{
     {"F3_committed", {a_copy_that_was_dropped_meets_copies_of_its_mates, kLostWrite}},
     {"F4_remembers", {two_dropped_copies_meet_voters_that_have_forgotten_it, kLostWrite}},
     {"F4_frayed", {the_last_write_of_an_only_copy_is_damaged, kLostWrite}},
+    {"F4_blank_end", {a_copy_with_a_recycled_log_is_left_alone_and_loses_power, "a shard stays down"}},
     {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
     {"F4_unsynced", {unsynced_logs_lose_power_and_a_machine, kLostWrite}},
 

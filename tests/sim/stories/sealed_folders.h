@@ -10,6 +10,8 @@ void one_disk_is_put_back_unseen_and_comes_back_alone();
 void unsynced_logs_lose_power_and_a_machine();
 void two_dropped_copies_meet_voters_that_have_forgotten_it();
 void the_last_write_of_an_only_copy_is_damaged();
+void power_fails_under_recycled_logs();
+void a_copy_with_a_recycled_log_is_left_alone_and_loses_power();
 void copied_voters_outwait_the_others();
 
 }  // namespace quorate::sim

@@ -1,6 +1,7 @@
 // Folders that prove themselves, and folders that cannot (F1 to F4).
 #include "sim/stories/sealed_folders.h"
 
+#include "sim/hooks.h"
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -161,6 +162,49 @@ void the_last_write_of_an_only_copy_is_damaged() {
   story.start(only);
   story.run_for(3 * kShortWait);
   story.write(only, 0);
+}
+
+namespace {
+
+Plan recycling(Plan plan) {
+  plan.replication.compact_after_bytes = 5000;
+  plan.storage.segment_bytes = 3000;
+  plan.command_gap = 5ms;
+  return impatient(plan);
+}
+
+void await_recycled_segments(Story& story, unsigned more) {
+  const unsigned long& count = probes()["segment_recycled"];
+  ASSERT_TRUE(story.run_until([&count, wanted = count + more] { return count >= wanted; }, 120s, 1ms));
+}
+
+}  // namespace
+
+void power_fails_under_recycled_logs() {
+  Story story(recycling({.shards = 1}));
+  for (int round = 0; round < 10; ++round) {
+    await_recycled_segments(story, 3);
+    story.run_for(round * 7ms);
+    power_off(story, story.all());
+    story.heal();
+  }
+}
+
+void a_copy_with_a_recycled_log_is_left_alone_and_loses_power() {
+  Plan plan = recycling({.replicas = 1});
+  plan.replication.compact_after_bytes = 40'000;
+  plan.storage.segment_bytes = 10'000;
+  Story story(plan);
+  const NodeNumber only = story.primary(0);
+  await_recycled_segments(story, 40);
+  story.clients.stop();
+  story.kill(story.candidate(0));
+  story.run_for(5s);
+  ASSERT_EQ(story.copies(0), Nodes{only});
+  story.cut_power(only);
+  story.start(only);
+  story.run_for(3 * kShortWait);
+  if (story.write(only, 0) != Outcome::kDone) throw Violation{"a shard stays down", ""};
 }
 
 void copied_voters_outwait_the_others() {

@@ -38,6 +38,7 @@ class MockDisk : public Disk {
   MOCK_METHOD(LogMark, keep, (), (override));
   MOCK_METHOD(void, encrypt_ring, (), (override));
   MOCK_METHOD(void, set_ring_dispensable, (bool), (override));
+  MOCK_METHOD(void, set_thrift, (const Thrift&), (override));
   MOCK_METHOD(LogMark, synced, (), (const, override));
   MOCK_METHOD(void, request_sync, (), (override));
   MOCK_METHOD(std::string, failure, (), (const, override));
@@ -94,6 +95,20 @@ TEST_F(CompactionPolicyTest, AnOldLogIsGivenUpWhileTheDiskStillHasRoom) {
   EXPECT_TRUE(policy_.has_room_for_old_log());
   EXPECT_EQ(room_in_a_snapshot(2500, 30), Room::kEnough);
   EXPECT_FALSE(policy_.has_room_for_old_log());
+}
+
+TEST_F(CompactionPolicyTest, SparesGoWhenRoomOrDataOrWritesDo) {
+  room_in_a_snapshot(10'000, 30);
+  policy_.expect_more_log(Instant() + 1min);
+  const Instant soon = Instant() + 2min;
+  EXPECT_EQ(policy_.spare_bytes(soon), 2048 * kMebibyte);
+  EXPECT_EQ(policy_.spare_bytes(Instant() + 4min), 0);
+  EXPECT_EQ(room_in_a_snapshot(800, 30), Room::kEnough);
+  EXPECT_EQ(policy_.spare_bytes(soon), 0);
+  ON_CALL(dataset_, snapshot_bytes).WillByDefault(Return(0));
+  EXPECT_EQ(policy_.spare_bytes(soon), 256 * kMebibyte);
+  policy_.began();
+  EXPECT_EQ(policy_.spare_bytes(soon), 0);
 }
 
 TEST_F(CompactionPolicyTest, OnlyAnOverdueLogOrAShortDiskGoesOutOfTurn) {

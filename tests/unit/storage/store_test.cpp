@@ -619,6 +619,141 @@ TEST_F(StoreTest, AFileThatCannotBeReadIsNotTakenForDamage) {
   EXPECT_THAT(records_, ElementsAre("b"));
 }
 
+// Segments of eight pages, of which a snapshot has just made three into spares.
+class RecyclingTest : public StoreTest {
+ protected:
+  static constexpr Disk::Thrift kThrift{.blank_end = false, .spare_bytes = 1 << 20};
+
+  RecyclingTest() {
+    options_ = {.segment_bytes = 8 * kPageBytes, .small_block_bytes = 3 * kPageBytes};
+    restart();
+    disk().set_thrift(kThrift);
+    for (int i = 0; i < 32; ++i) append_synced("stale");
+    publish("piece");
+  }
+
+  std::ptrdiff_t spares() {
+    return std::ranges::count_if(files_->list(),
+                                 [](const auto& name) { return name.starts_with(kSparePrefix); });
+  }
+  std::string last_bytes() { return *os::read_file_if_present(last_segment()); }
+  void cut_power(const std::string& leaving) {
+    std::ofstream(last_segment(), std::ios::binary) << leaving;
+    lose_rings();
+    restart();
+  }
+};
+
+TEST_F(RecyclingTest, OldBlocksAreNeitherLoadedNorFetchedNorTakenForAGap) {
+  EXPECT_EQ(spares(), 3);
+  const replication::LogMark start = disk().synced();
+  std::vector<std::string> all;
+  for (const std::size_t size : {1, 4052, 5000, 1, 13'000, 1, 20'000, 1, 9000, 1, 1}) {
+    append_synced(all.emplace_back(size, 'n'));
+    ASSERT_TRUE(fetch(start, disk().synced()) == all);
+    disk().rewind();
+    for (const std::string& record : all) ASSERT_TRUE(disk().load_record() == record);
+    ASSERT_FALSE(disk().load_record());
+    ASSERT_TRUE(disk().finish_loading(Disk::Ending::kAfterLastRecord).gapless);
+  }
+  EXPECT_EQ(spares(), 0);
+  ASSERT_NE(last_bytes().find("stale"), std::string::npos);
+  cut_power(last_bytes());
+  EXPECT_TRUE(records_ == all && loaded_.gapless && loaded_.torn_block.empty());
+}
+
+TEST_F(RecyclingTest, AWriteThatLeavesAnyOfItsPagesOldIsATornTail) {
+  append_synced("a");
+  const std::string before = last_bytes();
+  append_synced(std::string(10'000, 'b'));
+  const std::string after = last_bytes();
+  ASSERT_EQ(before.substr(0, kPageBytes), after.substr(0, kPageBytes));
+  for (unsigned old_pages = 1; old_pages < 8; ++old_pages) {
+    std::string torn = after;
+    for (const std::size_t page : {1, 2, 3}) {
+      if ((old_pages << 1 >> page) % 2 != 0)
+        torn.replace(page * kPageBytes, kPageBytes, before, page * kPageBytes, kPageBytes);
+    }
+    cut_power(torn);
+    EXPECT_THAT(records_, ElementsAre("a"));
+    EXPECT_TRUE(loaded_.gapless && loaded_.frayed);
+  }
+}
+
+TEST_F(RecyclingTest, AnyOtherBlockInPlaceOfASyncedOneIsAGap) {
+  append_synced("a");
+  const std::string before = last_bytes();
+  append_synced("b");
+  append_synced("c");
+  const std::string after = last_bytes();
+  for (const std::string& bytes : {before.substr(0, 2 * kPageBytes) + after.substr(2 * kPageBytes),
+                                   before.substr(0, kPageBytes) + after.substr(2 * kPageBytes)}) {
+    cut_power(bytes);
+    EXPECT_THAT(records_, ElementsAre("a"));
+    EXPECT_FALSE(loaded_.gapless);
+  }
+}
+
+TEST_F(RecyclingTest, ALogThatMustEndBlankLeavesItsSpareAtOnce) {
+  append_synced("a");
+  disk().set_thrift({});
+  turn();
+  store_->write_snapshot();
+  EXPECT_EQ(spares(), 0);
+  cut_power(last_bytes());
+  EXPECT_THAT(records_, ElementsAre("a"));
+  EXPECT_TRUE(loaded_.gapless && !loaded_.frayed);
+  append_synced("b");
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "b"));
+}
+
+TEST_F(RecyclingTest, ACursorGetsNothingWrongFromAFileThatIsRecycledUnderIt) {
+  const replication::LogMark start = disk().synced();
+  append_synced("a");
+  const replication::LogMark middle = disk().synced();
+  const std::unique_ptr<replication::LogCursor> cursor = disk().open_cursor();
+  cursor->fetch(start, middle);
+  store_->write_snapshot();
+  append_synced("b");
+  cursor->fetch(middle, disk().synced());
+  store_->write_snapshot();
+  EXPECT_EQ(cursor->next_record(), "b");
+
+  const replication::LogMark end = disk().synced();
+  for (int i = 0; i < 30; ++i) append_synced("c");
+  publish("piece");
+  for (int i = 0; i < 8; ++i) append_synced("d");
+  cursor->fetch(end, disk().synced());
+  store_->write_snapshot();
+  EXPECT_EQ(cursor->next_record(), std::nullopt);
+}
+
+TEST_F(RecyclingTest, NeitherAKeptLogNorAnEarlierRunsFileBecomesASpare) {
+  disk().keep_old_log(true);
+  for (int i = 0; i < 32; ++i) append_synced("kept");
+  publish("piece");
+  EXPECT_EQ(spares(), 0);
+  disk().keep_old_log(false);
+  store_->write_snapshot();
+  EXPECT_EQ(spares(), 4);
+  restart();
+  disk().set_thrift(kThrift);
+  append_synced("a");
+  publish("piece");
+  EXPECT_EQ(spares(), 0);
+}
+
+TEST_F(RecyclingTest, SparesThatAnOperatorRemovesHoldUpNoWrite) {
+  for (const std::string& name : files_->list()) {
+    if (name.starts_with(kSparePrefix)) files_->remove(name);
+  }
+  const replication::LogMark end = disk().append("a", {});
+  disk().request_sync();
+  turn();
+  EXPECT_EQ(disk().synced(), end);
+}
+
 TEST_F(StoreTest, ACleanExitLeavesNoRing) {
   restart();
   append_synced("a");
