@@ -6,6 +6,7 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <netinet/ip.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -54,6 +55,9 @@ void enter(const os::Fd& space) { os::checked(::setns(space.get(), CLONE_NEWNET)
 Network::Network(std::size_t hosts, std::uint64_t seed) : random_(seed) {
   for (std::size_t host = 0; host <= hosts; ++host) hosts_.push_back(enter_new_host(host));
   thread_ = std::jthread([this](const std::stop_token& stop) { relay(stop); });
+  // A relay that waited its turn on a busy machine would delay every link, by seconds once its queues fill.
+  const sched_param lowest{.sched_priority = 1};
+  ::pthread_setschedparam(thread_.native_handle(), SCHED_FIFO, &lowest);
 }
 
 Network::Host Network::enter_new_host(std::size_t number) {
