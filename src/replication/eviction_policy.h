@@ -75,7 +75,6 @@ class EvictionPolicy {
   SelfDoubt first_doubt_{timing_};  // One link does, or rounds have become slower. It excuses no follower.
   Instant deadlines_at_{};
   Instant slice_ends_;
-  Instant expected_;         // The next call of judge().
   Duration own_lateness_{};  // In this slice.
   bool busy_ = false;        // Clients may be waiting.
   bool commands_in_slice_ = false;

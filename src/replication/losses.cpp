@@ -11,11 +11,15 @@ constexpr std::uint64_t kOdds = 8;
 }  // namespace
 
 void Losses::end_slice(PacketCounts counts) {
-  if (counts.sent < counted_.sent) counted_ = {};
+  if (counts.sent < counted_.sent) {
+    counted_ = {};
+    lost_ = 0;
+  }
+  for (lost_ = std::min(lost_, counts.lost); lost_ < counts.lost;)
+    lost_at_[++lost_ % lost_at_.size()] = counts.sent;
   if (counts.sent == counted_.sent) return;
   // Packets that were counted in error are set against the next ones that are lost.
   counts.lost = std::max(counts.lost, counted_.lost);
-  if (counts.lost > counted_.lost) last_loss_at_ = counts.sent;
   slices_[count_++ % kSlices] = {counts.sent - counted_.sent, counts.lost - counted_.lost};
   counted_ = counts;
 }

@@ -20,7 +20,7 @@ class Losses {
   void forgive() { count_ = 0; }
 
   bool lost_among_last(std::uint64_t packets) const {
-    return counted_.sent < last_loss_at_ + packets && counted_.lost > 0;
+    return lost_ > 0 && counted_.sent < lost_at_[lost_ % lost_at_.size()] + packets;
   }
   // The shortest recent spell in which so many slices had losses, and they came to 3% of the packets. It has
   // no losses if there is none. Slices are counted so that one burst proves nothing.
@@ -34,7 +34,8 @@ class Losses {
   const PacketCounts& slice(std::size_t age) const { return slices_[(count_ - 1 - age) % kSlices]; }
 
   PacketCounts counted_;
-  std::uint64_t last_loss_at_ = 0;  // In packets sent.
+  std::uint64_t lost_ = 0;                   // Unlike that count, this one falls again.
+  std::array<std::uint64_t, 16> lost_at_{};  // The packets that had been sent at each of the latest losses.
   std::array<PacketCounts, kSlices> slices_;
   std::size_t count_ = 0;
 };

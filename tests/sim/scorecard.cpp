@@ -21,7 +21,7 @@ constexpr Duration kNoiseLasts = 30s;
 struct Background {
   const char* name;
   Plan plan;
-  std::function<void(World&)> begin;
+  std::function<void(World&, Random&)> begin;
 };
 
 Plan five_shards(Duration latency = 200us) { return {.shards = 5, .racks = 5, .latency = latency}; }
@@ -39,18 +39,20 @@ Plan with_tiny_buffers() {
 }
 
 auto everywhere(Impairment harm) {
-  return [harm](World& world) { world.network.impair(world.all(), world.all(), harm, true); };
+  return [harm](World& world, Random&) { world.network.impair(world.all(), world.all(), harm, true); };
 }
 
 auto stalls(Process::Part part, Duration shortest, Duration gap) {
-  return [=](World& world) { stall_now_and_then(world, part, shortest, gap); };
+  return [=](World& world, Random& random) { stall_now_and_then(world, random, part, shortest, gap); };
 }
 
 const Background kCalm{"calm", five_shards()};
 const Background kAtPeak{"peak", five_shards(5ms), lag_now_and_then};
+const Background kHiccups{"hiccups", {.shards = 5, .racks = 5, .sync_time = 1ms}, hiccup_now_and_then};
 const Background kStalling{"host stalls", five_shards(3ms), stalls(Process::Part::kAll, 10ms, 4s)};
 
 const std::vector<Background> kWards{kCalm,
+                                     kHiccups,
                                      kAtPeak,
                                      kStalling,
                                      {"whole host at a peak", three_to_a_host(5ms), lag_now_and_then},
@@ -61,19 +63,21 @@ const std::vector<Background> kNoises{
     {"1% loss", five_shards(), everywhere({.loss = 0.01})},
     {"5% loss", five_shards(), everywhere({.loss = 0.05})},
     {"30 ms delay", five_shards(), everywhere({.loss = 0, .delay = 10ms, .least_delay = 20ms})},
-    {"slow disks", five_shards(), [](World& world) { ailment("slow-disk").inflict(world, world.all()); }},
+    {"slow disks", five_shards(),
+     [](World& world, Random&) { ailment("slow-disk").inflict(world, world.all()); }},
     {"slow wake-ups", five_shards(),
-     [](World& world) {
+     [](World& world, Random&) {
        for (const NodeNumber node : world.all()) world.process(node)->set_lag(30ms);
      }},
     {"busy loops", five_shards(), crowd_now_and_then},
     {"swells", five_shards(3ms), swell_now_and_then},
+    kHiccups,
     kAtPeak,
     {"peak on shared hosts", three_to_a_host(5ms), lag_now_and_then},
     {"peak with 1% loss", five_shards(5ms),
-     [](World& world) {
-       lag_now_and_then(world);
-       everywhere({.loss = 0.01})(world);
+     [](World& world, Random& random) {
+       lag_now_and_then(world, random);
+       everywhere({.loss = 0.01})(world, random);
      }},
     {"data stalls", five_shards(3ms), stalls(Process::Part::kData, 10ms, 4s)},
     {"rare data stalls", five_shards(3ms), stalls(Process::Part::kData, 100ms, 20s)},
@@ -124,7 +128,7 @@ struct ScoredCluster : World {
     run_for(1s);
     meter.emplace(*this, clients.slots().front());
     run_for(1500ms);
-    if (background.begin) background.begin(*this);
+    if (background.begin) background.begin(*this, noise);
     network.take_totals();
   }
 
@@ -135,6 +139,7 @@ struct ScoredCluster : World {
     run_until([&] { return copies().size() > plan.replicas; }, 20s);
   }
 
+  Random noise{~plan.seed};  // Of its own, so that two builds meet the same noise.
   Clients clients{*this};
   std::optional<LatencyMeter> meter;
 };

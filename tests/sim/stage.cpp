@@ -38,7 +38,7 @@ void Stage::violate(std::string kind, std::string detail) {
 }
 
 // In integers, because libm's results differ between machines and a seed must not.
-Duration Stage::any_scale(Duration low, Duration high) {
+Duration Stage::any_scale(Random& random, Duration low, Duration high) {
   const auto doublings = std::bit_width(static_cast<std::uint64_t>((high - 1us) / low));
   const Duration from = low * (1LL << random.below(doublings));
   return random.between(from, std::min(high, from * 2));

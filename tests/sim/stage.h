@@ -57,7 +57,8 @@ class Stage {
   std::uint64_t fingerprint() const { return fingerprint_; }
 
   // Spread evenly over the orders of magnitude from `low` to `high`.
-  Duration any_scale(Duration low, Duration high);
+  static Duration any_scale(Random& random, Duration low, Duration high);
+  Duration any_scale(Duration low, Duration high) { return any_scale(random, low, high); }
   template <typename Items>
   auto pick(const Items& items) {
     return items[random.below(std::size(items))];

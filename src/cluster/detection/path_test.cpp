@@ -144,6 +144,18 @@ std::optional<Duration> PathTest::steadily_slow(Instant now) const {
   return std::nullopt;
 }
 
+// This needs no floor either, since noise does not strike one machine again and again, and spare another.
+std::optional<replication::Stalls::Stutter> PathTest::stutter(Instant now) const {
+  replication::Stalls stalls;
+  for (const Echo& echo : echoes_) {
+    if (echo.answered[kSuspect] != kNever) stalls.observe(echo.sent, echo.wait(kSuspect, now));
+  }
+  const auto found = stalls.stutter(now);
+  const bool alone = found && over_groups(kSuspect, 50, found->span, now) >
+                                  replication::slow_bar(over_groups(kControl, 75, found->span, now), margin_);
+  return alone ? found : std::nullopt;
+}
+
 Duration PathTest::bar(Instant now) const { return std::max(control_bar(now), floor_); }
 
 bool PathTest::looks_worse(Instant now) const {
@@ -177,8 +189,12 @@ PathTest::Finding PathTest::judge(Instant now) const {
   const auto groups = static_cast<std::size_t>(std::ranges::count_if(echoes_, old_enough)) / kGroup;
   const std::size_t suspect = late_groups(kSuspect, limit, {}, now);
   const std::size_t control = late_groups(kControl, limit, {}, now);
-  // One stall, however long, is over by the first answer. A node that never answers is for the detector.
-  const bool goes_on = late_groups(kSuspect, limit, first_answer_[kSuspect], now) >= 2;
+  // One stall, however long, is over by the next answer. A node that never answers is for the detector.
+  Instant stall_ended = kNever;
+  const auto prompt = [&](const Echo& echo) { return echo.wait(kSuspect, now) <= limit; };
+  for (const Echo& echo : echoes_ | std::views::drop_while(prompt))
+    stall_ended = std::min(stall_ended, echo.answered[kSuspect]);
+  const bool goes_on = late_groups(kSuspect, limit, stall_ended, now) >= 2;
   // Slight loss everywhere often gives one path half a dozen late groups by chance, but not nearly all of
   // them.
   const bool nearly_all = suspect >= kGroupsToConvict && suspect * 5 >= groups * 4;
@@ -188,13 +204,15 @@ PathTest::Finding PathTest::judge(Instant now) const {
       std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(kSuspect, now) > limit; });
   const bool plain = 2 * static_cast<std::size_t>(late) > groups * kGroup || skipped().first >= kFewLosses ||
                      echoes_.size() >= kUsualEchoes;
-  if ((goes_on && plain && (nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now))
+  if ((goes_on && plain && (nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now) ||
+      stutter(now))
     return Finding::kWorse;
   const bool acquitted = groups >= kGroupsToAcquit && suspect <= control && !looks_worse(now);
   return acquitted ? Finding::kNoWorse : Finding::kOpen;
 }
 
 std::string PathTest::describe(Instant now) const {
+  if (const auto found = stutter(now)) return found->describe();
   if (const std::optional<Duration> span = steadily_slow(now)) {
     return fmt::format("its answers often took {} ms, where a replica took {} ms",
                        to_millis(over_groups(kSuspect, 25, *span, now)),

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "replication/health/stalls.h"
 
 namespace quorate::cluster {
 
@@ -59,6 +60,7 @@ class PathTest {
   Duration bar(Instant now) const;
   Duration over_groups(Path path, int percent, Duration span, Instant now) const;
   std::optional<Duration> steadily_slow(Instant now) const;  // The span over which it is.
+  std::optional<replication::Stalls::Stutter> stutter(Instant now) const;
   bool loses_far_more(Instant now) const;
   bool looks_worse(Instant now) const;
   std::size_t late_groups(Path path, Duration bar, Instant since, Instant now) const;

@@ -149,7 +149,11 @@ bool Examiner::examine(Examination& examination) {
     timers_.wake_by(next_echo = now + timing_.skipping_relief_patience);
     return true;
   }
-  if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.exhausted(now)) return false;
+  // Amid noise, the patience is longer than an examination usually lasts.
+  const bool waits = stuck && test.sent() < PathTest::kMaxEchoes &&
+                     now < began + patience + timing_.stuck_after &&
+                     quiet_.contains(ends[PathTest::kSuspect]);
+  if ((finding == PathTest::Finding::kNoWorse && !stuck) || (test.exhausted(now) && !waits)) return false;
   if (!budget_.has_room()) return true;
   outbox_.send(ends, Echo{examinations_, static_cast<std::uint32_t>(test.send(now)), last_examined_.serial});
   // On a congested network every shard's stream stalls, and their echoes together would keep it congested.

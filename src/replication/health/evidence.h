@@ -38,6 +38,7 @@ struct Evidence {
 
     Instant heard_at{};
     Instant silent_since{};     // It has owed something, and said nothing, since then.
+    Duration own_stall{};       // The primary's longest since then.
     Instant look_at = kNever;   // When to do something about that.
     Instant quiet_at = kNever;  // When that was first reported.
     bool heard_again = false;   // And the end of it has yet to be.
@@ -64,7 +65,9 @@ struct Evidence {
   Offset own_synced;
   WaitClock clock;  // Row::progress_at is by this one.
   Starvation starvation;
-  RecentWorst noise;  // Silences that came to nothing, and this thread's own lateness.
+  RecentWorst noise;              // Silences that came to nothing, and this thread's own lateness.
+  RecentWorst own_stalls{500ms};  // That lateness alone.
+  Instant expected;               // The next call of EvictionPolicy::judge.
 
   Instant wary_until;  // The tenure is young, and little is known of the noise.
   Instant excused_until{};

@@ -90,6 +90,7 @@ class Judge {
   // In these two, `row` is null for the primary's own disk.
   Finding often_slow(const Pace& pace, const Row* row, std::size_t witnesses) const;
   Finding steadily_slow(const Pace& pace, const Row* row, std::size_t witnesses) const;
+  Finding stutters(const Row& row) const;
   Finding never_quick(const Row& row) const;
   PacketCounts lossiness(const Row& row, unsigned lossy_slices, std::size_t witnesses) const;
 

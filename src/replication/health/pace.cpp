@@ -13,6 +13,7 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
     if (!round_reached_ && progress.confirmed >= timed_->barrier.round) {
       round_reached_ = true;
       last_completed_.round_wait = wait;
+      stalls_.observe(timed_->set_at, wait);
       open_.round_wait = std::max(open_.round_wait, wait);
     }
     if (!progress.passes(timed_->barrier)) return;

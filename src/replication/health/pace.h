@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "replication/health/stalls.h"
 #include "replication/progress.h"
 
 namespace quorate::replication {
@@ -31,6 +32,7 @@ class Pace {
   void update(const Goal& newest, const Progress& progress, Instant now);
   void took_bytes() { open_.progressed |= timed_ && !round_reached_; }
   bool owes() const { return timed_.has_value(); }
+  const Stalls& stalls() const { return stalls_; }  // Of its rounds, without the disk.
 
   // When the goal was set for which only its disk is missing, if there is one.
   Instant syncing_since() const { return timed_ && round_reached_ ? timed_->set_at : kNever; }
@@ -41,7 +43,10 @@ class Pace {
   // Null if the copy had nothing to do in it. Such a slice is not kept.
   const Slice* end_slice(bool busy, Instant now);
   // The slices so far no longer count as over any bar.
-  void forgive() { forgiven_ = count_; }
+  void forgive() {
+    forgiven_ = count_;
+    stalls_ = {};
+  }
   void excuse(std::size_t last);  // The same for the last few.
 
   // The longest wait of a typical second under load, over the last few. One bad second does not move it. None
@@ -87,6 +92,7 @@ class Pace {
   std::array<Duration, kBlocks> blocks_{};  // The longest wait in each.
   std::size_t busy_slices_ = 0;
   Duration tail_{};
+  Stalls stalls_;
   Round newest_;
 };
 

@@ -22,9 +22,13 @@ class SelfDoubt {
  private:
   std::optional<Symptom> report(Symptom symptom, Duration wait, Instant now);
 
+  static constexpr int kWorse = 3;  // A trouble is another if it is so many times greater.
+
   const Timing& timing_;
   Duration late_for_{};  // Late slices add to it, and prompt ones take away.
   Instant observed_at_{};
+  Instant prompt_at_{};  // When no lateness was left.
+  Instant mild_at_{};    // When a wait was near the margin.
   Symptom reported_{};
   Duration reported_wait_{};
   Instant reported_at_{};

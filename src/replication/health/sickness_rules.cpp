@@ -87,7 +87,8 @@ Judge::Finding Judge::steadily_slow(const Pace& pace, const Row* row, std::size_
     Duration other_took{};
     const auto quicker = [&](const Row& other) {
       const Duration usual = std::max(other.pace.median(test.slices), other.pace.base(test.slices / 4));
-      if (4 * other.pace.count() < test.slices || took <= test.bar(usual, margin())) return false;
+      const Duration bar = test.bar(usual, margin());
+      if (4 * other.pace.count() < test.slices || took <= bar || !pace.recurs(test.slices, bar)) return false;
       other_took = usual;
       return true;
     };
@@ -98,6 +99,20 @@ Judge::Finding Judge::steadily_slow(const Pace& pace, const Row* row, std::size_
     return eviction;
   }
   return std::nullopt;
+}
+
+// Stalls of the primary, or lost packets, can strike one follower's rounds alone.
+Judge::Finding Judge::stutters(const Row& row) const {
+  const std::optional<Stalls::Stutter> stutter = row.pace.stalls().stutter(now_);
+  if (!stutter || others_lose(row, kPacketsToRuleOutLoss)) return std::nullopt;
+  const auto prompt = [&](const Row& other) {
+    const Duration longest =
+        other.pace.longest_round(std::min<std::size_t>(stutter->span / timing_.slice + 1, Pace::kSlices));
+    return other.pace.count() > 0 &&
+           stutter->mean > margin() + 2 * std::max(longest, evidence_.own_stalls.value(now_));
+  };
+  if (!witnessed(row, prompt)) return std::nullopt;
+  return Verdicts::Eviction{row.member.copy, stutter->describe(), Symptom::kLateAnswers};
 }
 
 // A long delay may look like a row of lost packets. But those do not keep every round slow.
@@ -134,6 +149,7 @@ Judge::Finding Judge::sickness(const Row& row) const {
   }
   const bool in_doubt = doubts_itself() || others_lose(row, kPacketsOfDoubt);
   Finding finding = in_doubt ? std::nullopt : often_slow(row.pace, &row, witnesses());
+  if (!finding) finding = stutters(row);
   if (!finding) finding = never_quick(row);
   return finding ? finding : steadily_slow(row.pace, &row, witnesses());
 }

@@ -33,7 +33,9 @@ bool Judge::others_lose(const Row& row, std::uint64_t packets) const {
 // The limit for silence will not do. Noise crosses it now and then, which would bring a sick copy back, and a
 // link that trickles raises it with its own gaps, and may be declared FAIL before it is reached.
 bool Judge::is_silent(const Row& row) const {
-  return row.silence(now_) >= kNoiseMargin * (timing_.silence_limit + evidence_.starvation.wait(now_));
+  const Duration own_stall = std::max(row.own_stall, now_ - evidence_.expected);  // An answer may be unread.
+  return row.silence(now_) - own_stall >=
+         kNoiseMargin * (timing_.silence_limit + evidence_.starvation.wait(now_));
 }
 
 Instant Judge::silence_convicts_at(const Row& row) const {

@@ -24,9 +24,16 @@ struct SteadyTest {
   std::size_t slices;
   int factor;
   bool if_host_is_slow = false;  // As in Evict.
+  // Unless zero, the other copy must be prompt, and so many times quicker. Where queues form, sound copies
+  // differ that much for a moment.
+  int contrast = 0;
 
-  constexpr Duration bar(Duration other_base, Duration margin) const { return margin + factor * other_base; }
+  constexpr Duration bar(Duration other_base, Duration margin) const {
+    if (contrast > 0 && other_base > margin) return Duration::max();
+    return std::max(margin + factor * other_base, contrast * other_base);
+  }
 };
-inline constexpr std::array<SteadyTest, 4> kSteadyTests{{{72, 4}, {84, 3}, {128, 2}, {32, 2, true}}};
+inline constexpr std::array<SteadyTest, 5> kSteadyTests{
+    {{.slices = 24, .factor = 2, .contrast = 7}, {72, 4}, {84, 3}, {128, 2}, {32, 2, true}}};
 
 }  // namespace quorate::replication

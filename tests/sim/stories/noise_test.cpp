@@ -44,7 +44,7 @@ STORY(Sickness, TheOnsetOfNoiseCostsFewCopies) {
   unsigned evictions = 0;
   for (unsigned seed = 1; seed <= kRuns; ++seed) {
     Ward ward({.seed = seed, .shards = 5, .racks = 5, .latency = 3ms});
-    swell_now_and_then(ward);
+    swell_now_and_then(ward, ward.stage.random);
     ward.run_for(kOnset);
     EXPECT_LE(ward.events("evict"), 2) << seed;
     evictions += ward.events("evict");
@@ -56,7 +56,7 @@ STORY(Sickness, BusyMachinesAreLeftAloneButASickOneAmongThemIsNot) {
   for (const std::size_t rank : {0, 1}) {
     Plan plan{.seed = rank + 1, .shards = 5, .racks = 5, .latency = 3ms};
     Ward ward(plan);
-    swell_now_and_then(ward);
+    swell_now_and_then(ward, ward.stage.random);
     ward.run_for(kOnset);
     const unsigned evictions = ward.events("evict");
     ward.run_for(54s);
@@ -75,7 +75,7 @@ STORY(Sickness, ThePeaksNoiseCostsNoCopyEvenWithSlightLossEverywhere) {
   for (const double loss : {0.0, 0.01}) {
     Ward ward(kPeak);
     ward.network.impair(ward.all(), ward.all(), {.loss = loss}, true);
-    lag_now_and_then(ward);
+    lag_now_and_then(ward, ward.stage.random);
     ward.run_for(kOnset);
     const unsigned evictions = ward.events("evict");
     ward.run_for(60s);
@@ -87,7 +87,7 @@ STORY(Sickness, ALossyMachineIsFoundAmidThePeaksNoise) {
   for (const double loss : {0.05, 0.1, 0.2}) {
     for (const std::size_t rank : {0, 1}) {
       Ward ward(kPeak);
-      lag_now_and_then(ward);
+      lag_now_and_then(ward, ward.stage.random);
       ward.run_for(10s);
       const NodeNumber sick = ward.copies(0)[rank];
       const auto harm = ward.network.impair({sick}, ward.all_but({sick}), {.loss = loss});
@@ -105,7 +105,7 @@ STORY(Sickness, AMachineThatStuttersOrHasASlowDiskIsFoundAmidThePeaksNoise) {
     for (const std::size_t rank : {0, 1}) {
       SCOPED_TRACE(fmt::format("{} at rank {}", name, rank));
       Ward ward(kPeak);
-      lag_now_and_then(ward);
+      lag_now_and_then(ward, ward.stage.random);
       ward.run_for(10s);
       const NodeNumber sick = ward.copies(0)[rank];
       const Task cure = ward.inflict(name, {sick});
@@ -136,6 +136,29 @@ STORY(Sickness, AHostThatOneShardHasFoundSlowLeavesAnotherSooner) {
   EXPECT_TRUE(ward.in_sync(second));
   ward.network.impair({second}, ward.all_but({second}), {.loss = 0, .least_delay = 25ms}, true);
   EXPECT_LT(ward.seconds_until_out(second), 1.2);
+}
+
+// Every answer is prompt again, but the shard's bar stays above 150 ms for some seconds.
+void stall_everything_now_and_then(Ward& ward) {
+  for (int stalls = 0; stalls < 12; ++stalls) {
+    ward.lose(ward.all(), Loss::kPause);
+    ward.run_for(60ms);
+    ward.regain(ward.all(), Loss::kPause);
+    ward.run_for(600ms);
+  }
+}
+
+STORY(Sickness, StallsThatHavePassedHideNoSickMachine) {
+  const std::vector<std::tuple<const char*, std::size_t, double>> cases{
+      {"stutter", 1, 0.5}, {"stutter", 0, 1},   {"delay", 1, 1},        {"delay", 0, 1.5},
+      {"slow-disk", 1, 1}, {"slow-disk", 0, 1}, {"blocked-tcp", 0, 1.2}};
+  for (const auto& [name, rank, within] : cases) {
+    Ward ward;
+    stall_everything_now_and_then(ward);
+    const NodeNumber sick = ward.copies(0)[rank];
+    ward.inflict(name, {sick});
+    EXPECT_LT(ward.seconds_until_out(sick), within) << name << " at rank " << rank;
+  }
 }
 
 }  // namespace

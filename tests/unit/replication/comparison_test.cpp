@@ -80,6 +80,18 @@ class ComparisonTest : public testing::Test {
     follower.link = [this, until = now + length] { return std::max<Duration>(until - now, 200us); };
   }
 
+  void stutter(Follower& follower, Duration length, Duration every) {
+    follower.link = [=, this, since = now] {
+      return std::max<Duration>(length - (now - since) % every, 200us);
+    };
+  }
+
+  // That raises the bar to 130 ms, though nearly every answer is prompt.
+  void stall_both_now_and_then() {
+    for (Follower& follower : followers) stutter(follower, 30ms, 700ms);
+    ASSERT_EQ(run(8s), 8s);
+  }
+
   const Timing timing;
   Instant now{1h};
   Round round;
@@ -151,6 +163,25 @@ TEST(SelfDoubt, AsksEverMoreSeldomWhileNothingChanges) {
   EXPECT_EQ(doubt.observe(100ms, true, now), Symptom::kNoAnswers);
 }
 
+TEST(SelfDoubt, BriefTroublesDoNotSilenceOneThatLasts) {
+  const Timing timing;
+  SelfDoubt doubt(timing);
+  Instant now{1h};
+  const auto requests = [&](Duration wait, Duration span) {
+    unsigned count = 0;
+    for (const Instant end = now + span; now < end; now += timing.slice)
+      count += doubt.observe(wait, false, now).has_value();
+    return count;
+  };
+  unsigned brief = 0;
+  for (int troubles = 0; troubles < 20; ++troubles) {
+    brief += requests(40ms, 150ms);
+    brief += requests(1ms, 500ms);
+  }
+  EXPECT_LE(brief, 6);
+  EXPECT_EQ(requests(40ms, 350ms), 1);
+}
+
 TEST_F(ComparisonTest, ProbationPassesOnlyWhileTheCopyKeepsPace) {
   policy.view_changed({.in_sync = {other.member}, .min_copies = 2, .sidelined = {sick.member.node}}, now);
   sick.link = [] { return 20ms; };
@@ -206,6 +237,44 @@ TEST_F(ComparisonTest, AShardThatNeedsOneCopyEndsOneProbation) {
   policy.began_admission(other.member.copy, now);
   EXPECT_FALSE(policy.may_admit(sick.member, now));
   policy.left(other.member.copy, now);
+  EXPECT_TRUE(policy.may_admit(sick.member, now));
+}
+
+TEST_F(ComparisonTest, AStutterBelowTheBarIsFoundByItsFourthStall) {
+  stall_both_now_and_then();
+  stutter(sick, 80ms, 100ms);
+  ASSERT_LE(run(5s), 400ms + timing.slice);
+  EXPECT_EQ(verdicts.evictions.at(0).copy, sick.member.copy);
+}
+
+TEST_F(ComparisonTest, APlainDelayBelowTheBarIsFoundWithinASecond) {
+  stall_both_now_and_then();
+  sick.link = [] { return 20ms; };
+  ASSERT_LE(run(5s), 600ms);
+  EXPECT_EQ(verdicts.evictions.at(0).copy, sick.member.copy);
+}
+
+TEST_F(ComparisonTest, StallsThatAreSeldomOrSharedAreNoStutter) {
+  stall_both_now_and_then();
+  stutter(sick, 80ms, 400ms);
+  EXPECT_EQ(run(5s), 5s);
+  stutter(sick, 80ms, 100ms);
+  stutter(other, 80ms, 110ms);
+  EXPECT_EQ(run(5s), 5s) << verdicts.evictions.at(0).reason;
+}
+
+TEST_F(ComparisonTest, ThePrimarysOwnStallEndsNoProbation) {
+  policy.view_changed({.in_sync = {other.member}, .min_copies = 2, .sidelined = {sick.member.node}}, now);
+  seal();
+  now += 220ms;
+  answer(sick);  // The other's answer is waiting too.
+  EXPECT_FALSE(policy.may_admit(sick.member, now));
+  judge();
+  EXPECT_FALSE(policy.may_admit(sick.member, now));
+
+  sick.link = [] { return 20ms; };
+  stall(other, 1s);
+  run(220ms);
   EXPECT_TRUE(policy.may_admit(sick.member, now));
 }
 

@@ -62,5 +62,18 @@ TEST(Losses, ANewLinkCountsFromZero) {
   EXPECT_EQ(link.losses.bad_spell(3).sent, 30);
 }
 
+TEST(Losses, APacketThatWasOnlyLateIsNoRecentLoss) {
+  Link link;
+  link.send(1, 10, 1);
+  link.send(10, 100, 0);
+  link.send(1, 10, 2);
+  EXPECT_TRUE(link.losses.lost_among_last(500));
+  link.counts.lost -= 2;
+  link.send(1, 10, 0);
+  EXPECT_FALSE(link.losses.lost_among_last(500));
+  link.send(1, 10, 1);
+  EXPECT_TRUE(link.losses.lost_among_last(500));
+}
+
 }  // namespace
 }  // namespace quorate::replication
