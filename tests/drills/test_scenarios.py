@@ -142,7 +142,8 @@ def test_a_server_whose_log_never_syncs_is_caught_at_once(rule, io, tmp_path):
         run.kill()
     remove_rings(tmp_path)
     if "expected writes to resume" in verdict:  # A slow server gives that too.
-        assert any("found damage" in log.read_text() for log in tmp_path.glob("node-*.log"))
+        logs = "".join(log.read_text() for log in tmp_path.glob("node-*.log"))
+        assert re.search("found damage|this node had synced it up to", logs)  # A hole, or a lost end.
     assert re.search(
         r"expected (writes to resume|no damage)|BROKEN \((acknowledged writes|linearizable keys)", verdict
     )
