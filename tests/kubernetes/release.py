@@ -14,7 +14,7 @@ PATIENCE = 180
 
 
 class Load(Bench):
-    """A checked load that looks names up as a pod does."""
+    """A checked load that looks names up as a pod does. Its pipelines let it keep its rate on a slow machine."""
 
     def __init__(self, address, folder, env, timeout):
         self.wrapper = [
@@ -25,7 +25,9 @@ class Load(Bench):
             'mount --bind "$0" /etc/resolv.conf && exec "$@"',
             folder / "resolv.conf",
         ]
-        super().__init__([address], folder, env, rate=200, keys=1000, connections=6, timeout=timeout)
+        super().__init__(
+            [address], folder, env, rate=200, keys=1000, connections=6, pipeline=100, timeout=timeout
+        )
 
     def spawn(self, command, env=None, **options):
         super().spawn([*self.wrapper, *command], env, **options)
@@ -88,9 +90,9 @@ class Release:
         pod = self.wait(lambda: next((pod for pod in self.pods("node") if pod.process), None), "a pod")
         return pod.execute("quorate", subcommand, f"{pod.name}.{NODES}", *words)
 
-    def serves(self):
+    def try_status(self):
         status, output = self.try_tool("status", "--json")
-        return status == 0 and json.loads(output)["state"] in ("ok", "degraded")
+        return status in (0, 3) and json.loads(output)
 
     def tool(self, subcommand, *words):
         status, output = self.try_tool(subcommand, *words)
@@ -98,7 +100,7 @@ class Release:
         return output
 
     def status(self):
-        return json.loads(self.tool("status", "--json"))
+        return self.wait(self.try_status, "the status")
 
     def wait(self, condition, what):
         def checked():

@@ -1,8 +1,11 @@
 """The chart's pods under Kubernetes's own controllers, with a checked load."""
 
+import signal
+
 import pytest
 from control_plane import HERE, NAMESPACE, Refused
 from harness import wait_until
+from harness.process import signal_at_once
 from kubelet import MACHINES, RACK, ZONE, fetch
 from release import GATEWAYS, NODES, PATIENCE
 
@@ -43,27 +46,42 @@ def test_a_rolling_update_with_client_certificates_and_slow_names_costs_no_error
     assert release.status()["cluster"] == cluster
 
 
-def test_all_pods_are_killed_and_one_stays_pending(release):
-    release.install(shards=3, spares=0, nodes={"settings": {"restart-wait": "3s"}})
-    delete_all_but_hold_one_back(release, {"gracePeriodSeconds": 0})
-
-
-def test_all_pods_are_deleted_and_one_stays_pending(release):
-    release.install(shards=3, spares=1, nodes={"settings": {"restart-wait": "3s"}})
-    delete_all_but_hold_one_back(release, None)
-
-
-def delete_all_but_hold_one_back(release, options):
+@pytest.mark.parametrize("how", ["deleted", "killed at once", "killed in turn"])
+def test_all_pods_go_and_one_stays_pending(release, how):
+    release.install(shards=3, spares=int(how == "deleted"), nodes={"settings": {"restart-wait": "3s"}})
     before, old, (gateway,) = release.status(), release.pods("node"), release.pods("gateway")
     loads = [release.load(address, timeout=3) for address in (NODES, GATEWAYS)]
     held = next(pod for pod in old if by_pod(before)[pod.name]["role"] == "primary")
+    shard = by_pod(before)[held.name]["shard"]
     release.kubelet.held.add(held.name)
-    release.api.call("DELETE", f"{HERE}/pods", options)
+    if how == "killed in turn":
+        replica = [pod for pod in old if by_pod(before)[pod.name]["shard"] == shard and pod is not held][-1]
+        replica.process.signal(signal.SIGSTOP)
+        release.wait(lambda: len(release.status()["shards"][shard]["in_sync"]) < 3, "it to be dropped")
+    if how != "deleted":
+        signal_at_once([pod.process.first for pod in old], signal.SIGSTOP)
+    release.api.call("DELETE", f"{HERE}/pods", None if how == "deleted" else {"gracePeriodSeconds": 0})
+
+    def serves():
+        """If a copy was dropped before the rest stopped, one in-sync copy returns, which takes an operator."""
+        status = release.try_status()
+        if status and how != "killed at once" and len(by_pod(status)) == len(old) - 1:
+            record = status["shards"][shard]
+            if (
+                record["state"] == "down"
+                and len(record["in_sync"]) < 3
+                and by_pod(before)[held.name]["id"] in record["in_sync"]
+            ):
+                print(release.try_tool("recover", "--shard", str(shard), "--yes"))
+        return status and status["state"] in ("ok", "degraded")
+
     for pod in old:
         pod.process.wait_down(PATIENCE)
-        release.wait_replaced(pod)
+        new = release.wait_replaced(pod)
+        if pod is not held:
+            release.wait(lambda new=new: new.probe("livenessProbe")[0] == 200, f"{new.name} to start")
     gateway.process.wait_down(PATIENCE)
-    release.wait(release.serves, "every slot to be served")
+    release.wait(serves, "every slot to be served")
     for load in loads:
         load.wait_served()
     release.apply()

@@ -56,7 +56,7 @@ nodes:
 gateways:
   count: 3
   cpu: 1
-  memory: 2Gi # The request and the limit. Half of it is for clients' requests and replies.
+  memory: 2Gi # The request and the limit. The gateway keeps to nine tenths of it.
   # Further options of docs/gateway.md, such as `hold-time: 5`.
   settings: {}
   labels: {}

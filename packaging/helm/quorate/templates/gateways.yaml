@@ -6,7 +6,7 @@
   "http-port" 9100
   "join" (print (include "quorate.serviceHost" (list . "node")) ":7000")
   "announce" (include "quorate.serviceHost" $gateway)
-  "memory" (div (include "quorate.mebibytes" .Values.gateways.memory) 2) }}
+  "memory" (div (mul 9 (include "quorate.mebibytes" .Values.gateways.memory)) 10) }}
 {{- if .Values.tls.secret }}
 {{- $_ := set (set $flags "listen-cert-file" "/etc/quorate/tls/tls.crt") "listen-key-file" "/etc/quorate/tls/tls.key" }}
 {{- end }}
