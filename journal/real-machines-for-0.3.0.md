@@ -30,6 +30,35 @@ An earlier prototype won on one machine and lost on real ones, and 1,500 nodes s
 
 That takes 28 servers, and then 77, with two generators and an observer.
 
+The build was a0c52f33. The machines were noisy: their hosts stole a median of 7 to 12% of their time, and over half from the worst. The figures are the prober's longest gap between two writes to a shard, in ms, with faults 16 s apart.
+
+| Nodes, and other load | Build | With no fault | A rack killed | A rack paused | Other |
+| --- | --- | --- | --- | --- | --- |
+| 560, 20,000 ops/s | a0c52f33 | 248 | 421, 425, 305, 273, 253 | 317, 303, 344, 303, 285 | One host paused: 560 |
+| The same machines, two minutes later | 119f35b | 213 | 224, 242 | 421, 433 | |
+| 1,540, 4,000 ops/s | a0c52f33 | 639 | 707, 944, 638, 978, 643 | 663, 505, at most 640, 433, at most 437 | |
+| The targets | | | 200; 350 | 300; 400 | |
+
+**Every target was missed, and at 560 nodes a killed rack cost no less than with 119f35b.** A paused rack cost a quarter less. At 1,540 nodes the prober's own machine had a round trip of 21 to 41 ms, so the gap with no fault is as long as many of the faults'.
+
+- **Noisy hosts were dropped as slow without end:** about two copies a second at 560 nodes, and six to nine at 1,540. Each drop and each return is a round of all the voters.
+- **The two worst kills at 560 nodes** were of shards whose other replica had just been dropped in that way. Their heirs waited 300 ms before they took over alone.
+- **Hosts' stalls were short.** In 10 machine-hours, the longest was 98 ms on one core, and 83 ms on two at once.
+- **The run with three zones had no clients,** since `create` took 22 s and the generators had started before it ended. The last take-over came 524 and 892 ms after a zone was paused. The third zone then held 479 of the 495 primaries, and the last take-over came 2.2 s after it was killed.
+- **The history check passed at 560 nodes, and failed at 1,540.** There the script wiped the servers before the observer had read the keys back. The check also saw 14 s with no write to one slot, where the prober saw no gap over 640 ms. The observer was collecting 1,540 nodes' events meanwhile: its answers took 1.3 s, and its two connections for writes to that slot timed out. So that run is no evidence either way, and a large run needs the second observer. The generators' own checks found no lost write and no wrong answer in any run.
+
 ## 3. The peak's load on each shard, through gateways
 
 One machine carries the peak's 11,000 ops/s for only a few shards, and cuts no real network. **With that load on every shard, through gateways, does any request fail when a rack is killed, paused or cut off?** A third of Tollgate's fleet can say so, on the machines of the second question: 49 servers with four nodes each, and 28 generators with a gateway each.
+
+The build was a0c52f33, with 63 shards, 700,000 ops/s and 21,000 connections for 147 s. The servers were 59% busy. **No request failed,** 8.4 million keys were read back whole, and the history check passed. The gateways sent 72,495 requests again.
+
+| Fault | The prober's longest gap, ms | The slowest request, ms |
+| --- | --- | --- |
+| None | 147 | 236 |
+| A rack killed | 223, 204 | 264, 263 |
+| A rack paused | 462, 309 | 468, 305 |
+| A rack cut off for 8 s | at most 441, 382 | at most 452, 369 |
+| A rack returns | up to 255, where that could be told apart | up to 662 |
+
+The cuts' figures are upper bounds, since a fault in `bench/fleet` lost the records of their times. It is mended.

@@ -125,11 +125,12 @@ def victims(plan: Plan, target: str, seed: float) -> list[Node]:
 def fault(plan: Plan, action: str, target: str, at: float, seconds: float) -> None:
     """The action `mark` only notes the time, for a fault that is made by other means."""
     chosen = victims(plan, target, at)
-    pids = [pid for node, pid in running(plan).items() if node in chosen and action != "mark"]
+    pids = [pid for node, pid in running(plan).items() if node in chosen]
     before = plan.status() if plan.leads and action in ("kill", "pause", "mark") else None
     sleep_until(at)
     began = at or time.time()
-    signal_at_once(pids, SIGNALS[action])
+    if action != "mark":
+        signal_at_once(pids, SIGNALS[action])
     if plan.leads:
         addresses = [node.address for node in chosen]
         plan.record(
