@@ -62,3 +62,7 @@ The build was a0c52f33, with 63 shards, 700,000 ops/s and 21,000 connections for
 | A rack returns | up to 255, where that could be told apart | up to 662 |
 
 The cuts' figures are upper bounds, since a fault in `bench/fleet` lost the records of their times. It is mended.
+
+## 4. Data in 80% of a limit that is enforced
+
+The default may rise only after a run under a limit that really kills, and the development machine has no control groups to give. **Does a full node on a machine of 4 GiB live through churn, a compaction, a full copy, a restart and floods of clients, with and without TLS?** That takes three machines of one core, and one for the load.
