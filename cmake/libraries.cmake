@@ -16,7 +16,7 @@ endfunction()
 
 static_library(absl absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_hashtablez_sampler
                absl_exponential_biased absl_strings absl_strings_internal absl_int128 absl_throw_delegate
-               absl_raw_logging_internal absl_base absl_spinlock_wait)
+               absl_raw_logging_internal absl_base absl_spinlock_wait absl_time absl_time_zone absl_civil_time)
 static_library(jemalloc jemalloc_pic)
 static_library(openssl ssl crypto)
 static_library(msgpack msgpackc)

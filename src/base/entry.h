@@ -20,12 +20,25 @@ inline constexpr std::size_t kEntryHeaderSize = 6;
 // first drops that slot's stored replies, which are none. The second also opens every tenure.
 inline constexpr std::string_view kGroupOpening{"\x02\0\0\0\0\x40\x72\0", kEntryHeaderSize + 2};
 inline constexpr std::string_view kGroupClosing{"\0\0\0\0\0\x40", kEntryHeaderSize};
+// The entry that empties the library's slot.
+inline constexpr std::string_view kDropLibrary{"\x02\0\0\0\0\x40\x01\0", kEntryHeaderSize + 2};
 static_assert(kLibrarySlot == 0x4000);
+
+// A mark for feeds is the entry that opens a group, but with a key.
+inline constexpr char kMarkEffect = kGroupOpening[kEntryHeaderSize];
+inline constexpr char kMessagesEffect = 0x73;  // Its entry holds no other.
 
 struct Entry {
   Slot slot;
   std::string_view effects;
   std::string_view whole;  // With its header.
+
+  bool is_mark() const {
+    if (slot != kLibrarySlot || !effects.starts_with(kMarkEffect)) return false;
+    ByteReader in(effects.substr(1));
+    return !in.string().empty() && in.done();
+  }
+  bool is_of_messages() const { return effects.starts_with(kMessagesEffect); }
 };
 
 // The size, header included, of the entry whose header is at `header`.

@@ -172,7 +172,7 @@ bool apply_runs(Store& store, std::span<const std::string_view> runs, std::vecto
     while (count < kGroup && more()) {
       const std::optional<Entry> entry = take_entry(entries);
       if (!entry || entry->slot > kLibrarySlot) return false;
-      if (entry->effects.empty()) continue;
+      if (entry->effects.empty() || entry->is_mark()) continue;
       Opened& opened = group[count++];
       opened.in = ByteReader(entry->effects);
       opened.code = opened.in.fixed<EffectCode>();

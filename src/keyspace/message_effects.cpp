@@ -24,7 +24,7 @@ void describe_dropped_messages(const messaging::Ledger& ledger, const SlotSet& s
 std::string without_messages(std::string_view entries) {
   std::string others;
   while (const std::optional<Entry> entry = take_entry(entries)) {
-    if (!is_of_messages(*entry)) others += entry->whole;
+    if (!entry->is_of_messages() && !entry->is_mark()) others += entry->whole;
   }
   return others;
 }

@@ -8,12 +8,10 @@
 
 namespace quorate::keyspace {
 
-inline constexpr EffectCode kChangeMessages = 0x73;  // A string, which is an encoded messaging::Change.
+// Its operand is a string, which is an encoded messaging::Change.
+inline constexpr EffectCode kChangeMessages = kMessagesEffect;
 
 constexpr bool concerns_a_key(EffectCode code) { return !is_session_effect(code) && code != kChangeMessages; }
-inline bool is_of_messages(const Entry& entry) {
-  return entry.effects.starts_with(static_cast<char>(kChangeMessages));
-}
 
 bool apply_message_effect(messaging::Ledger& ledger, Slot slot, ByteReader& in);
 // Appends an entry. Applies nothing.
@@ -22,7 +20,7 @@ void describe_change(Slot slot, const messaging::Change& change, std::string& en
 void describe_messages(const messaging::Ledger& ledger, const SlotSet& slots, std::string& entries);
 void describe_dropped_messages(const messaging::Ledger& ledger, const SlotSet& slots, std::string& entries);
 
-// Messages belong to the running cluster, so no backup holds them and no restore brings them back.
+// Messages and marks belong to the running cluster, so no backup holds them and no restore brings them back.
 std::string without_messages(std::string_view entries);
 
 }  // namespace quorate::keyspace

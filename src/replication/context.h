@@ -44,7 +44,8 @@ struct Context {
   Duration pace{};          // The least time between a primary's rounds.
   std::uint64_t users = 0;  // As ShardCopy::users.
   bool short_of_memory = false;
-  Round last_round;  // The last one sealed, in any tenure.
+  feed::Millis time = 0;  // As ShardCopy::set_time.
+  Round last_round;       // The last one sealed, in any tenure.
 };
 
 }  // namespace quorate::replication

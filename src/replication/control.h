@@ -202,9 +202,10 @@ struct Status {
   std::uint64_t obeyed = 0;
   std::optional<TailSummary> tail;
   std::vector<Spliced> spliced;  // Emptied once it follows or leads.
+  bool followed = false;         // It leads, and a feed of its changes has been read lately.
 
   QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked,
-                 holding, obeyed, tail, spliced)
+                 holding, obeyed, tail, spliced, followed)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

@@ -38,7 +38,7 @@ Instant Copy::turn(Instant now, bool contested) {
   compaction_.note_data();
   if (loader_) load(now);
   if (loader_) return now;
-  tend_old_log();
+  tend_old_log(now);
   began_failed_ |= began_ && disk_.failing();
   if (began_ && disk_.synced() < began_) return kNever;
   began_ = {};
@@ -182,12 +182,14 @@ void Copy::count_copies(const View& view) {
   thrift_.blank_end = !view.third_level || (view.in_sync.size() < 2 && !QUORATE_BROKEN("F4_blank_end"));
 }
 
-void Copy::tend_old_log() {
+void Copy::tend_old_log(Instant now) {
   retention_.count_absent(absent_copies_, end());
   if (retention_.keeps() &&
       (!whole_ || retention_.missed(end()) > longest_replay(false) || !compaction_.has_room_for_old_log()))
     retention_.give_up();
-  disk_.keep_old_log(retention_.keeps());
+  const bool for_feeds = stream_.marks.followed() && whole_ && compaction_.has_room_for_old_log();
+  disk_.keep_old_log(retention_.keeps() || for_feeds);
+  if (for_feeds && !retention_.keeps()) disk_.trim_old_log(feed_window_.start(log_end_, now));
   log_index_.trim(disk_.old_log().start);
 }
 
@@ -237,6 +239,7 @@ void Copy::follow(ShardId shard, const History& history, Offset end) {
   logged_commit_ = std::min(logged_commit_, end);
   lone_writes_.reset();
   log_index_.cut(end);
+  stream_.marks.cut(end);
   synced_ = std::min(synced_, end);
   for (auto& [mark, offset] : syncing_) offset = std::min(offset, end);
   identity_.log_proofs.clear();
@@ -326,6 +329,13 @@ void Copy::end_rebuild() {
 void Copy::executed(std::string_view entries) {
   stream_.backlog.append(entries);
   stream_.applied = end();
+}
+
+void Copy::add_mark(const feed::Mark& mark) {
+  std::string entry;
+  feed::append_mark(entry, mark);
+  stream_.marks.note(mark, end());
+  executed(entry);
 }
 
 bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }

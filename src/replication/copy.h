@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "replication/compaction_policy.h"
 #include "replication/compaction_turns.h"
+#include "replication/feed/log_window.h"
 #include "replication/loader.h"
 #include "replication/log_index.h"
 #include "replication/log_retention.h"
@@ -105,6 +106,7 @@ class Copy {
 
   // Entries that are in the dataset already.
   void executed(std::string_view entries);
+  void add_mark(const feed::Mark& mark);
   // Bytes from the primary.
   void buffer(std::string_view bytes) { stream_.backlog.append(bytes); }
   void commit(Offset mark) { stream_.commit = std::max(stream_.commit, mark); }
@@ -164,7 +166,7 @@ class Copy {
   void publish_snapshot(bool contested);
   void start_snapshot_if_due(Instant now);
   std::uint64_t longest_replay(bool urgent) const;
-  void tend_old_log();
+  void tend_old_log(Instant now);
 
   const Options& options_;
   Disk& disk_;
@@ -212,6 +214,7 @@ class Copy {
   bool needs_a_copy_ = false;
   LogRetention retention_;
   Disk::Thrift thrift_;
+  feed::LogWindow feed_window_;
 
   bool compaction_asked_ = false;
   bool awaits_turn_ = false;

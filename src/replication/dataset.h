@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/entry.h"
 #include "base/slots.h"
 
 namespace quorate::replication {
@@ -115,5 +116,14 @@ class Dataset {
   // Grows when an entry takes long for its size, by the bytes of ordinary entries that would take as long.
   virtual std::uint64_t hidden_work() const { return 0; }
 };
+
+// Entries that replace a library slot with this dataset's.
+inline std::string describe_library(Dataset& dataset) {
+  std::string entries(kDropLibrary);
+  for (const auto cursor = dataset.snapshot({});
+       cursor->next(entries, SIZE_MAX) != SnapshotCursor::Step::kDone;) {
+  }
+  return entries;
+}
 
 }  // namespace quorate::replication

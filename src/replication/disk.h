@@ -137,6 +137,7 @@ class Disk {
   virtual void cancel_snapshot() = 0;
   // While this is set, the log that a snapshot replaces stays. It is set once loading has ended.
   virtual void keep_old_log(bool keep) = 0;
+  virtual void trim_old_log(LogMark /*start*/) {}  // What lies before that may go all the same.
   virtual OldLog old_log() const = 0;
   // The fate of the snapshot begun last.
   virtual Snapshot snapshot() const = 0;

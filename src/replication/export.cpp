@@ -42,7 +42,8 @@ Export::Step Export::next(std::string& entries) {
     if (run.empty()) return lose(), Step::kLost;  // A client named a place inside an entry.
     sent_ = sent_ + run.size();
     while (const std::optional<Entry> entry = take_entry(run)) {
-      const bool wanted = entry->slot == kLibrarySlot || slots_.contains(entry->slot);
+      const bool wanted =
+          entry->slot == kLibrarySlot ? !has_snapshot_ || !entry->is_mark() : slots_.contains(entry->slot);
       wanted ? brake_.handled(entry->whole.size()) : brake_.skipped(entry->whole.size());
       if (wanted) entries.append(entry->whole);
     }

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "replication/compaction_turns.h"
+#include "replication/feed/marks.h"
 #include "replication/history.h"
 #include "replication/host.h"
 #include "replication/room.h"
@@ -109,8 +110,9 @@ struct Offer {
 struct MoveChunk {
   bool last = false;
   std::string_view bytes;
+  std::optional<feed::Place> source;  // With the last: where the source's stream had come to.
 
-  QUORATE_FIELDS(last)
+  QUORATE_FIELDS(last, source)
 };
 
 // How many MoveChunk frames the target's in-sync copies have confirmed. The first, for none, accepts the

@@ -18,6 +18,7 @@ bool InboundMove::receive(const wire::MoveChunk& chunk) {
   if (complete_) return false;
   waiting_.append(chunk.bytes);
   complete_ = chunk.last;
+  source_ = chunk.source;
   ++frames_received_;
   return true;
 }
@@ -52,6 +53,7 @@ void InboundMove::drop_laggards(Executed& awaited, Instant now) {
 
 bool InboundMove::execute() {
   if (frames_executed_ == 0) {  // An abandoned move may have left keys in these slots.
+    rounds_.mark(feed::Departure{transfer_.slots});
     std::string drop;
     context_.copy.stream().dataset.describe_drop(transfer_.slots, drop);
     // And a library, which no client has kept up to date while this shard had no slots.
@@ -71,6 +73,10 @@ bool InboundMove::execute() {
   if (complete_) library_->describe(transfer_.slots, entries);
   const std::optional<Round> round = rounds_.execute(entries);
   if (!round) return false;
+  if (complete_ && source_ && context_.time != 0) {
+    const std::string library = describe_library(context_.copy.stream().dataset);
+    rounds_.mark(feed::Arrival{transfer_.slots, *source_, context_.time, library});
+  }
   waiting_.erase(0, waiting_.size() - rest.size());
   frames_executed_ = frames_received_;
   unconfirmed_.push_back({*round, followers_.request_sync(), frames_executed_});

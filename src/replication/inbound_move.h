@@ -42,6 +42,7 @@ class InboundMove {
   const std::unique_ptr<LibraryImport> library_;
   std::string waiting_;
   bool complete_ = false;
+  std::optional<feed::Place> source_;
   std::uint64_t frames_received_ = 0;
   std::uint64_t frames_executed_ = 0;
   std::deque<Executed> unconfirmed_;

@@ -137,7 +137,9 @@ std::optional<std::size_t> OutboundMove::send_chunk(Instant now) {
   bytes_sent_ += part.size();
   ++frames_sent_;
   unconfirmed_.push_back(part.size());
-  wire::send(context_.host, link_, wire::MoveChunk{last}, part);
+  wire::MoveChunk chunk{last};
+  if (last) chunk.source = {context_.view->shard, source_->position()};
+  wire::send(context_.host, link_, chunk, part);
   if (last) {
     stage_ = Stage::kConfirming;
     last_round_ = rounds_.executed({}, {}).round;

@@ -22,6 +22,7 @@ Primary::Primary(Context& context, Instant now)
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
       in_sync_size_(context.view->copies) {
+  if (context.copy.stream().marks.followed()) followed_until_ = now + feed::kKeepLogFor;
   view_changed(now);
 }
 
@@ -100,6 +101,40 @@ std::shared_ptr<Export> Primary::begin_export(const SlotSet& slots) {
   auto made = std::make_shared<Export>(context_.copy, slots);
   exports_.push_back(made);
   return made;
+}
+
+std::shared_ptr<feed::Sender> Primary::begin_feed(ClusterId cluster, const feed::Request& request) {
+  const Round first = rounds_.executed({}, {}).round;
+  auto made = std::make_shared<feed::Sender>(context_, std::bind_front(&Primary::watermark, this, first),
+                                             cluster, request);
+  feeds_.push_back(made);
+  return made;
+}
+
+// Another shard may already serve slots that are stopped here. No feed may show a lone write (N10).
+feed::Watermark Primary::watermark(Round first) const {
+  const Offset commit = context_.copy.stream().commit;
+  if (rounds_.committed() < first || context_.copy.commit_to_log() < commit) return {};
+  const View& view = *context_.view;
+  const bool stops = outbound_ && outbound_->stops({});
+  return {QUORATE_BROKEN("C1_committed") ? context_.copy.end() : commit, rounds_.committed_time(),
+          stops ? view.slots - view.outgoing->slots : view.slots};
+}
+
+// Returns the oldest part of the stream to keep in memory for feeds. One that is further behind reads the
+// log.
+Offset Primary::tend_feeds(Instant now) {
+  const Offset end = context_.copy.end();
+  Offset needed = end;
+  std::erase_if(feeds_, [&](const std::weak_ptr<feed::Sender>& weak) {
+    const std::shared_ptr<feed::Sender> sender = weak.lock();
+    const std::optional<Offset> needs = sender ? sender->needs() : std::nullopt;
+    if (needs && end - *needs <= context_.options.backlog_bytes / 4) needed = std::min(needed, *needs);
+    return !sender || sender->ended();
+  });
+  if (!feeds_.empty()) followed_until_ = now + feed::kKeepLogFor;
+  rounds_.set_followed(now < followed_until_);
+  return needed;
 }
 
 bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
@@ -239,7 +274,10 @@ Instant Primary::move_slots(Instant now) {
     purge_due_ = false;
     const std::string drop =
         context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
-    if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
+    if (!drop.empty()) {
+      rounds_.mark(feed::Departure{SlotSet::all() - kept_slots_});
+      QUORATE_CHECK(rounds_.execute(drop));
+    }
   }
   const bool takes_slots =
       may_write && (!view.lacks_full_copies() || QUORATE_BROKEN("L6_moves")) && shortage_ == Shortage::kNone;
@@ -293,7 +331,7 @@ void Primary::trim(Instant now) {
     needed = std::min(needed, reader->needs().value_or(needed));
     return false;
   });
-  copy.trim(needed);
+  copy.trim(std::min(needed, tend_feeds(now)));
 }
 
 void Primary::lose_exports() {
@@ -322,6 +360,9 @@ void Primary::stop() {
   context_.last_round = context_.last_round.next();  // The open round is never released.
   followers_.close_links();
   lose_exports();
+  for (const std::weak_ptr<feed::Sender>& weak : feeds_) {
+    if (const std::shared_ptr<feed::Sender> sender = weak.lock()) sender->stop();
+  }
   close_inbound();
   if (outbound_) outbound_->close_link();
 }

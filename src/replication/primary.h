@@ -1,6 +1,7 @@
 // Leads one tenure: decides whether commands may run, and releases their replies once they are confirmed.
 #pragma once
 
+#include "replication/feed/sender.h"
 #include "replication/followers.h"
 #include "replication/gate.h"
 #include "replication/inbound_move.h"
@@ -30,6 +31,7 @@ class Primary {
   }
   void awaited(const Barrier& barrier) { rounds_.awaited(barrier); }
   Shortage shortage() const { return shortage_; }
+  bool followed() const { return rounds_.followed(); }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const;
   SlotSet slots_with_own_users() const;
@@ -39,6 +41,7 @@ class Primary {
   std::shared_ptr<Export> begin_export(const SlotSet& slots);
   std::shared_ptr<Export> export_changes(Position from);
   void lose_exports();
+  std::shared_ptr<feed::Sender> begin_feed(ClusterId cluster, const feed::Request& request);
   std::vector<FollowerStats> stats() const { return followers_.stats(); }
 
   // False if the link must be closed.
@@ -63,6 +66,8 @@ class Primary {
   std::size_t copies_with(Room room) const;
   Instant hold_writes(Instant now);
   void trim(Instant now);
+  Offset tend_feeds(Instant now);
+  feed::Watermark watermark(Round first) const;
 
   Context& context_;
   const Tenure tenure_;
@@ -90,6 +95,8 @@ class Primary {
   SlotSet lost_slots_;  // Since then.
   bool purge_due_ = true;
   std::vector<std::weak_ptr<Export>> exports_;
+  std::vector<std::weak_ptr<feed::Sender>> feeds_;
+  Instant followed_until_{};
   std::optional<OutboundMove> outbound_;
   std::optional<InboundMove> inbound_;
   MoveId last_inbound_;  // A transfer's cargo is taken once.

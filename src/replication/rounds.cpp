@@ -32,6 +32,8 @@ Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
   wanted_ = true;
   crowd_ += confirmed_ < sealed() ? 1 : 0;
   if (!entries.empty()) {
+    if (std::exchange(marked_time_, context_.time) != context_.time)
+      mark(feed::TimeMark{marked_time_, followed_});
     copy.executed(entries);
     recent_writes_.note(keys, copy.end());
     return {sealed().next(), copy.end()};
@@ -47,6 +49,11 @@ std::optional<Round> Rounds::execute(std::string_view entries) {
   return executed(entries, {}).round;
 }
 
+void Rounds::mark(const feed::Mark& mark) {
+  wanted_ = true;
+  if (context_.time != 0) context_.copy.add_mark(mark);
+}
+
 bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
   if (now < seal_at()) return false;
@@ -57,7 +64,7 @@ bool Rounds::seal(Instant now) {
   if (empty && last_empty_ == sealed() && confirmed_ == sealed() && uncommitted_.size() > 1)
     uncommitted_.pop_back();
   context_.last_round = sealed().next();
-  uncommitted_.push_back({sealed(), copy.end(), copy.flush(needs_sync()), needs_sync(), now});
+  uncommitted_.push_back({sealed(), copy.end(), copy.flush(needs_sync()), needs_sync(), now, context_.time});
   ++context_.counters.rounds;
   if (needs_sync()) must_sync_ = copy.end();
   if (std::exchange(urgent_, false) || heartbeat || leisurely() || !needs_sync()) last_urgent_ = sealed();
@@ -138,6 +145,7 @@ void Rounds::advance_commit(Offset synced) {
     const bool unsynced = oldest.needs_sync && oldest.end > synced && !QUORATE_BROKEN("S14_ack_before_log");
     if (oldest.round > confirmed_ || unsynced || !logged(oldest)) break;
     committed_ = oldest.round;
+    committed_time_ = oldest.time;
     context_.copy.commit(oldest.end);
     if (oldest.at >= stalled_at_) writable_until_ = readable_until_;
   }

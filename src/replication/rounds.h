@@ -29,6 +29,11 @@ class Rounds {
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
   std::optional<Round> execute(std::string_view entries);
 
+  // Does nothing below protocol level 3.
+  void mark(const feed::Mark& mark);
+  bool followed() const { return followed_; }
+  void set_followed(bool followed) { followed_ = followed; }  // As in feed::TimeMark.
+
   // Seals the open round if commands wait for it and it may go, or if a heartbeat is due.
   bool seal(Instant now);
   // When to try that again, unless something happens first.
@@ -52,6 +57,8 @@ class Rounds {
   Round last_urgent() const { return last_urgent_; }
   Round confirmed() const { return confirmed_; }
   Round committed() const { return committed_; }
+  // When that round was sealed. No later tenure had begun by then.
+  feed::Millis committed_time() const { return committed_time_; }
   // No reply is held, and every copy in the wait set has the whole stream. A heartbeat may be in flight.
   bool drained() const { return !wanted_ && last_wanted_ <= committed_; }
   // A round that was sent since the loop last stalled was lately confirmed, or for a write committed.
@@ -67,6 +74,7 @@ class Rounds {
     LogMark mark;
     bool needs_sync;
     Instant at;
+    feed::Millis time;
   };
 
   bool needs_sync() const {
@@ -93,6 +101,9 @@ class Rounds {
   Round last_empty_;
   Round confirmed_;
   Round committed_;
+  feed::Millis committed_time_ = 0;
+  feed::Millis marked_time_ = 0;
+  bool followed_ = context_.copy.stream().marks.followed();
   Duration round_time_{};                      // A moving average.
   Duration quickest_round_ = Duration::max();  // Under this record.
   LogMark log_reached_;

@@ -15,6 +15,11 @@
 #include "replication/options.h"
 #include "replication/stats.h"
 
+namespace quorate::feed {
+class Sender;
+struct Request;
+}  // namespace quorate::feed
+
 namespace quorate::replication {
 
 class ShardCopy {
@@ -43,6 +48,9 @@ class ShardCopy {
 
   // ---- Commands ----
 
+  // The cluster's time in milliseconds, with which a primary marks its stream. It is read after the requests
+  // that it dates have come. Zero, as below protocol level 3, leaves the stream without marks.
+  void set_time(std::int64_t time);
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
   Shortage shortage() const;  // None unless it leads.
@@ -73,6 +81,7 @@ class ShardCopy {
   // The served slots, for a backup. Null unless leading.
   std::shared_ptr<Export> begin_export();
   std::shared_ptr<Export> export_changes(Position from);
+  std::shared_ptr<feed::Sender> begin_feed(ClusterId cluster, const feed::Request& request);
   // Changes what this node asks its shard's record to say.
   void ask_for(AckAfter rule);
   // Starts a compaction of the log as soon as one can start.

@@ -26,19 +26,21 @@ bool Stream::apply_through(Offset limit) {
   limit = std::min(limit, end());
   std::string scratch;
   while (applied < limit) {
-    const std::string_view entries = backlog.entries(applied, limit, scratch);
+    std::string_view entries = backlog.entries(applied, limit, scratch);
     if (entries.empty()) break;
     if (!dataset.apply(entries)) return false;
-    follow_marks(entries, given_up_);
-    applied = applied + entries.size();
+    while (const std::optional<Entry> entry = take_entry(entries)) {
+      note_given_up(*entry, given_up_);
+      if (const auto mark = entry->is_mark() ? feed::mark_in(*entry) : std::nullopt)
+        marks.note(*mark, applied);
+      applied = applied + entry->whole.size();
+    }
   }
   return true;
 }
 
-void Stream::follow_marks(std::string_view entries, Marks& given_up) {
-  while (const std::optional<Entry> entry = take_entry(entries)) {
-    if (entry->slot < kSlotCount) given_up[entry->slot] = entry->effects.empty();
-  }
+void Stream::note_given_up(const Entry& entry, GivenUp& given_up) {
+  if (entry.slot < kSlotCount) given_up[entry.slot] = entry.effects.empty();
 }
 
 std::string Stream::describe_purge(const SlotSet& kept, const SlotSet& lost) const {
@@ -59,7 +61,7 @@ Holding Stream::holding() const {
     bool has_keys = true;
   };
   std::map<Slot, Use> uses;
-  Marks given_up = given_up_;
+  GivenUp given_up = given_up_;
   std::string drops, scratch;
   dataset.describe_drop(SlotSet::all(), drops);
   for (std::string_view rest = drops; const std::optional<Entry> entry = take_entry(rest);)
@@ -68,8 +70,8 @@ Holding Stream::holding() const {
     std::string_view rest = backlog.entries(at, end(), scratch);
     if (rest.empty()) break;
     at = at + rest.size();
-    follow_marks(rest, given_up);
     while (const std::optional<Entry> entry = take_entry(rest)) {
+      note_given_up(*entry, given_up);
       Use& use = uses[entry->slot];
       use.has_keys = entry->whole != use.drop && !entry->effects.empty();
     }
@@ -92,6 +94,7 @@ void Stream::trim(Offset needed) {
 void Stream::clear(Offset at) {
   dataset.clear();
   given_up_.reset();
+  marks = {};
   shard.reset();
   history = {};
   backlog.restart(at);

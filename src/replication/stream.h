@@ -6,6 +6,7 @@
 
 #include "replication/backlog.h"
 #include "replication/dataset.h"
+#include "replication/feed/marks.h"
 #include "replication/history.h"
 #include "replication/holding.h"
 #include "replication/options.h"
@@ -35,12 +36,13 @@ struct Stream {
   Backlog backlog;
   Offset applied;  // Ahead of `commit` only on a primary, a former one, or a copy that took a snapshot.
   Offset commit;   // Every in-sync copy holds the stream up to here.
+  feed::MarkIndex marks;
 
  private:
-  using Marks = std::bitset<kSlotCount>;
-  static void follow_marks(std::string_view entries, Marks& given_up);
+  using GivenUp = std::bitset<kSlotCount>;
+  static void note_given_up(const Entry& entry, GivenUp& given_up);
 
-  Marks given_up_;  // By the entries that apply_through has seen.
+  GivenUp given_up_;  // By the entries that apply_through has seen.
   std::size_t spare_bytes_;
 };
 

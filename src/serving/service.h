@@ -45,6 +45,10 @@ class Service {
     router.set_cut_off(replica_.out_of_reach(now));
     if (router.cut_off() && !replies.empty()) abandon();
   }
+  // As ShardCopy::set_time.
+  void set_time(std::int64_t millis) {
+    replica_.set_time(router.routing().level >= kThirdProtocolLevel ? millis : 0);
+  }
   // Of the latest record that this node's copy follows.
   Epoch epoch() const { return replica_.view() != nullptr ? replica_.view()->epoch : Epoch(); }
   // What the loop may sleep through. A follower does not keep clients of its own waiting.

@@ -66,6 +66,7 @@ class BlockReader {
   std::optional<Block> next();
   // The same, past any padding.
   std::optional<Block> next_in_log();
+  void skip(std::uint64_t bytes) { at_ += std::min(bytes, size_ - at_); }
   // Where in the file the next block begins.
   std::uint64_t at() const { return at_; }
   // Whether a log's block for that position begins here, sound or not.

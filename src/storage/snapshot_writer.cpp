@@ -1,6 +1,7 @@
 #include "storage/snapshot_writer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <system_error>
 
 #include "storage/compression.h"
@@ -70,6 +71,17 @@ void SnapshotWriter::keep_old_log(bool keep) {
   if (!keep && (fate_ == Fate::kWriting || old_log_space_ != 0)) signals_.wake_snapshot();
 }
 
+void SnapshotWriter::trim_old_log(std::uint64_t start) {
+  if (trimmed_to_ == start) return;
+  trimmed_to_ = start;
+  if (old_log_space_ != 0) signals_.wake_snapshot();
+}
+
+std::uint64_t SnapshotWriter::wanted_start() const {
+  return keeps_old_log_ ? std::min(log_start(), std::max<std::uint64_t>(trimmed_to_, old_log_start_))
+                        : log_start();
+}
+
 void SnapshotWriter::found_old_log(const replication::Disk::OldLog& found) {
   keeps_old_log_ = true;
   old_log_start_ = found.start.value;
@@ -78,7 +90,7 @@ void SnapshotWriter::found_old_log(const replication::Disk::OldLog& found) {
 
 void SnapshotWriter::step() {
   for (;;) {
-    if (old_log_space_ != 0 && !keeps_old_log_) {
+    if (old_log_space_ != 0 && (!keeps_old_log_ || wanted_start() > old_log_start_)) {
       remove_old_log();
       measure_space();
     }
@@ -179,12 +191,17 @@ void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
 }
 
 void SnapshotWriter::remove_old_log() try {
-  old_log_start_ = log_start();
-  old_log_space_ = 0;
+  const std::uint64_t start = wanted_start();
+  const std::uint64_t before = old_log_start_.exchange(start);
+  // Headers and padding are taken to be spread evenly.
+  const double share = start == log_start() ? 0
+                                            : static_cast<double>(log_start() - start) /
+                                                  static_cast<double>(log_start() - before);
+  old_log_space_ = static_cast<std::uint64_t>(std::ceil(static_cast<double>(old_log_space_) * share));
   // The last run may have died just after it renamed its snapshot.
   if (!named_durably_) files_.sync_names();
   std::vector<Segment> replaced = list_segments(files_);
-  const std::vector<Segment> live = live_segments(replaced, log_start());
+  const std::vector<Segment> live = live_segments(replaced, start);
   std::erase_if(replaced, [&](const Segment& segment) { return std::ranges::count(live, segment) != 0; });
   spares_.retire(replaced);
 } catch (const std::system_error&) {

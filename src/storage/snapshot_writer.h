@@ -33,6 +33,7 @@ class SnapshotWriter {
   void publish();
   void cancel();
   void keep_old_log(bool keep);
+  void trim_old_log(std::uint64_t start);
   // What an earlier run has left. It is kept for now.
   void found_old_log(const replication::Disk::OldLog& found);
   replication::Disk::OldLog old_log() const { return {replication::LogMark(old_log_start_), old_log_space_}; }
@@ -71,6 +72,7 @@ class SnapshotWriter {
   std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
   void write(const Piece& piece, std::uint64_t log_start);
   void finish(std::uint64_t log_start, std::uint64_t overhead);
+  std::uint64_t wanted_start() const;
   void remove_old_log();
   void measure_space() { gauge_.measure(log_.written(), unwritten_.at() + spares_.bytes()); }
   void conclude(Fate fate);
@@ -92,6 +94,7 @@ class SnapshotWriter {
   std::atomic<std::uint64_t> overhead_before_ = 0;
   std::atomic<bool> keeps_old_log_ = false;
   std::atomic<std::uint64_t> old_log_start_;
+  std::atomic<std::uint64_t> trimmed_to_ = 0;
   std::atomic<std::uint64_t> old_log_space_ = 0;
 
   // The snapshot thread's.

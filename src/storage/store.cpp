@@ -91,6 +91,7 @@ class Store::Parts final : public replication::Disk {
   void publish_snapshot() override { snapshots.publish(); }
   void cancel_snapshot() override { snapshots.cancel(); }
   void keep_old_log(bool keep) override { snapshots.keep_old_log(keep); }
+  void trim_old_log(LogMark start) override { snapshots.trim_old_log(start.value); }
   OldLog old_log() const override { return snapshots.old_log(); }
   Snapshot snapshot() const override { return snapshots.fate(); }
 

@@ -1,4 +1,4 @@
-quorate_layer(tools quorate_client quorate_keyspace quorate_storage)
+quorate_layer(tools quorate_client quorate_commands quorate_storage)
 
 add_library(slow_sync MODULE ${PROJECT_SOURCE_DIR}/bench/slow_sync.cpp)
 set_target_properties(slow_sync PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

@@ -1,6 +1,7 @@
 #include "base/check.h"
 #include "base/testing.h"
 #include "replication/stream.h"
+#include "serving/feed_service.h"
 #include "sim/process.h"
 #include "sim/words.h"
 #include "sim/world.h"
@@ -32,7 +33,23 @@ void DataSide::order(replication::Order order) {
   replica_.order(std::move(order), process_.clock_.now());
 }
 
+void DataSide::read_time() {
+  if (world_.plan.followed) front_.service().set_time(feed_time(world_.stage.now()));
+}
+
+void DataSide::submit(Command command) {
+  read_time();
+  front_.submit(std::move(command));
+}
+
+std::weak_ptr<serving::FeedService> DataSide::open_feed(const feed::Request& request) {
+  const serving::Router& router = front_.service().router;
+  if (serving::FeedService::refusal(router.routing(), request)) return {};
+  return feeds_.emplace_back(std::make_shared<serving::FeedService>(router, replica_, request));
+}
+
 Instant DataSide::turn() {
+  read_time();
   const Instant now = process_.clock_.now();
   front_.serve(now);
   Instant next = replica_.turn(now);

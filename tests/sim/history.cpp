@@ -14,7 +14,7 @@ Execution History::execute(NodeNumber node, Epoch epoch, Slot slot, bool write, 
   Value value = found;
   if (write) {
     value = found.plus(static_cast<WriteId>(writes_.size()));
-    writes_.push_back({slot, found.last, value});
+    writes_.push_back({slot, found.last, value, stage_.now()});
   }
   const Key& key = keys_[slot];
   const Epoch newest = key.servers.empty() ? Epoch() : key.servers.rbegin()->first;

@@ -42,6 +42,12 @@ class History {
   void accept_loss(const SlotSet& slots, bool keep_durable);
   bool has_accepted_loss() const { return accepted_loss_; }
 
+  const Value& result_of(WriteId write) const { return writes_.at(write).value; }
+  Instant time_of(WriteId write) const { return writes_.at(write).at; }
+  bool agrees_with_answers(Slot slot, const Value& value) const {
+    const std::vector<WriteId>& branch = keys_.at(slot).branch;
+    return value.length > branch.size() || branch.at(value.length - 1) == value.last;
+  }
   std::size_t length(Slot slot) { return keys_[slot].branch.size(); }
   // When the last acknowledged write to the slot ran.
   Instant last_write(Slot slot) { return keys_[slot].last_write; }
@@ -53,6 +59,7 @@ class History {
     Slot slot = 0;
     WriteId previous = 0;
     Value value;
+    Instant at;
     bool refused = false;
   };
   struct Key {

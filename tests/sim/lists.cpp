@@ -19,9 +19,17 @@ struct Effect {
   bool valid() const { return padding.find_first_not_of('.') == std::string::npos; }
 };
 
+// An encoded effect begins with its length, which is never zero. Zero stands in for the length that would
+// pass for the code of messages.
+std::optional<Effect> effect_in(const Entry& entry) {
+  if (entry.effects.front() != '\0') return decoded<Effect>(entry.effects);
+  return decoded<Effect>(kMessagesEffect + std::string(entry.effects.substr(1)));
+}
+
 void add_entry(std::string& entries, Slot slot, const Effect& effect) {
   const std::size_t start = begin_entry(entries, slot);
   entries += encoded(effect);
+  if (char& first = entries[start + kEntryHeaderSize]; first == kMessagesEffect) first = '\0';
   end_entry(entries, start);
 }
 
@@ -110,8 +118,8 @@ std::vector<Slot> Lists::slots() const {
 bool Lists::apply(std::string_view entries) {
   if (dirty_ != nullptr && entries.empty()) dirty_->pieces_came();
   while (const auto entry = take_entry(entries)) {
-    if (entry->effects.empty()) continue;
-    const auto effect = decoded<Effect>(entry->effects);
+    if (entry->effects.empty() || entry->is_mark()) continue;
+    const auto effect = effect_in(*entry);
     QUORATE_CHECK(effect.has_value());
     if (dirty_ != nullptr) dirty_->before(entry->slot, *effect);
     if (effect->replaces) lists_.erase(entry->slot);
@@ -137,8 +145,8 @@ std::unique_ptr<replication::SnapshotCursor> Lists::snapshot(const SlotSet& slot
 std::unique_ptr<replication::DirtyKeys> Lists::forget(std::string_view entries) {
   SlotSet touched;
   while (const auto entry = take_entry(entries)) {
-    if (entry->effects.empty()) continue;
-    if (decoded<Effect>(entry->effects).value().replaces) return nullptr;
+    if (entry->effects.empty() || entry->is_mark()) continue;
+    if (effect_in(*entry).value().replaces) return nullptr;
     touched = touched | SlotSet(entry->slot, entry->slot);
   }
   QUORATE_CHECK(entries.empty());
@@ -153,7 +161,7 @@ std::unique_ptr<replication::SnapshotCursor> Lists::snapshot_of(std::string_view
 std::optional<std::vector<std::uint64_t>> Lists::keys_in(std::string_view entries) const {
   std::vector<std::uint64_t> keys;
   while (const auto entry = take_entry(entries)) {
-    if (!entry->effects.empty()) keys.push_back(entry->slot);
+    if (!entry->effects.empty() && !entry->is_mark()) keys.push_back(entry->slot);
   }
   return keys;
 }

@@ -19,6 +19,7 @@ constexpr const char* kUsage = R"(usage: simulate [OPTION...]
   --seeds N      run N seeds and sum them up. Without it, one seed runs and prints its trace
   --nodes N      a cluster of N nodes (default: the seed picks 3 to 24)
   --plan TEXT    follow this plan, which a seed's trace ends with. With --seeds, only the timing varies
+  --followed     also read the feed of changes, and check it
   --jobs N       processes to run seeds in (default 1)
   --seconds N    start no seed after N seconds
   --failures N   start no seed after N have failed
@@ -65,25 +66,17 @@ Loss loss_named(const std::string& name) {
 }
 
 Arguments parse(int count, char** words) {
-  constexpr std::array<option, 20> kOptions{{{"seed", required_argument, nullptr, 's'},
-                                             {"seeds", required_argument, nullptr, 'n'},
-                                             {"nodes", required_argument, nullptr, 'N'},
-                                             {"plan", required_argument, nullptr, 'P'},
-                                             {"jobs", required_argument, nullptr, 'j'},
-                                             {"seconds", required_argument, nullptr, 't'},
-                                             {"failures", required_argument, nullptr, 'f'},
-                                             {"probes", no_argument, nullptr, 'p'},
-                                             {"detail", required_argument, nullptr, 'd'},
-                                             {"lose-rack", required_argument, nullptr, 'r'},
-                                             {"per-host", required_argument, nullptr, 'h'},
-                                             {"capacity", required_argument, nullptr, 'c'},
-                                             {"queue", required_argument, nullptr, 'q'},
-                                             {"latency", required_argument, nullptr, 'l'},
-                                             {"stagger", required_argument, nullptr, 'g'},
-                                             {"return", required_argument, nullptr, 'R'},
-                                             {"cores", required_argument, nullptr, 'C'},
-                                             {"scorecard", required_argument, nullptr, 'S'},
-                                             {"break", required_argument, nullptr, 'b'}}};
+  constexpr std::array<option, 21> kOptions{
+      {{"seed", required_argument, nullptr, 's'},      {"seeds", required_argument, nullptr, 'n'},
+       {"nodes", required_argument, nullptr, 'N'},     {"plan", required_argument, nullptr, 'P'},
+       {"jobs", required_argument, nullptr, 'j'},      {"seconds", required_argument, nullptr, 't'},
+       {"failures", required_argument, nullptr, 'f'},  {"followed", no_argument, nullptr, 'F'},
+       {"probes", no_argument, nullptr, 'p'},          {"detail", required_argument, nullptr, 'd'},
+       {"lose-rack", required_argument, nullptr, 'r'}, {"per-host", required_argument, nullptr, 'h'},
+       {"capacity", required_argument, nullptr, 'c'},  {"queue", required_argument, nullptr, 'q'},
+       {"latency", required_argument, nullptr, 'l'},   {"stagger", required_argument, nullptr, 'g'},
+       {"return", required_argument, nullptr, 'R'},    {"cores", required_argument, nullptr, 'C'},
+       {"scorecard", required_argument, nullptr, 'S'}, {"break", required_argument, nullptr, 'b'}}};
   Arguments arguments;
   Sweep& sweep = arguments.sweep;
   for (int key = 0; (key = getopt_long(count, words, "", kOptions.data(), nullptr)) != -1;) {
@@ -95,6 +88,7 @@ Arguments parse(int count, char** words) {
     if (key == 'j') sweep.jobs = std::max(1, std::stoi(optarg));
     if (key == 't') sweep.time_limit = std::chrono::seconds(std::stoi(optarg));
     if (key == 'f') sweep.failure_limit = std::stoull(optarg);
+    if (key == 'F') sweep.followed = true;
     if (key == 'p') arguments.list_probes = true;
     if (key == 'd') arguments.detail = static_cast<Detail>(std::stoi(optarg));
     if (key == 'b') break_rule(optarg);

@@ -55,6 +55,7 @@ struct Plan {
   unsigned nodes_per_host = 1;
   ProtocolLevel level = highest_protocol_level();  // Of the release that every machine starts with.
   Folders folders = Folders::kCopies;
+  bool followed = false;  // Streams have marks, and a trial reads the feed of changes.
 
   cluster::Options cluster;
   replication::Options replication{.frame_bytes = 2048};

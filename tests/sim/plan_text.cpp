@@ -31,6 +31,7 @@ void visit_fields(auto& plan, const auto& visit) {
   visit("racks", plan.racks);
   visit("nodes_per_host", plan.nodes_per_host);
   visit("folders", plan.folders);
+  visit("followed", plan.followed);
 
   visit_timeouts(plan.replication.timing.given, visit);
   visit("replace_after", plan.cluster.timing.replace_after);

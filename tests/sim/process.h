@@ -15,20 +15,29 @@
 #include "sim/thread.h"
 #include "storage/store.h"
 
+namespace quorate::serving {
+class FeedService;
+}
+
 namespace quorate::sim {
 
 class World;
+
+// Every node has the true time for its marks.
+inline std::int64_t feed_time(Instant at) { return 1 + at.time_since_epoch() / 1ms; }
 
 // The data thread: clients, links and the copy.
 class DataSide final : private replication::Host {
  public:
   DataSide(World& world, Process& process, replication::Disk& disk);
 
-  void submit(Command command) { front_.submit(std::move(command)); }
+  void submit(Command command);
   void update(cluster::RoutingUpdate update);
   void order(replication::Order order);
   // Reads an export as a backup does. It must end equal to the data.
   void begin_export();
+  std::weak_ptr<serving::FeedService> open_feed(const feed::Request& request);  // Empty if it is refused.
+  void close_feed(const std::shared_ptr<serving::FeedService>& feed) { std::erase(feeds_, feed); }
   Socket& accept();
   void ask_for(replication::AckAfter rule) { replica_.ask_for(rule); }
   void set_users(std::uint64_t digest) { replica_.set_users(digest); }
@@ -61,6 +70,7 @@ class DataSide final : private replication::Host {
   replication::LinkId add_link();
   void read_link(replication::LinkId id);
   void read_export();
+  void read_time();
 
   World& world_;
   Process& process_;
@@ -71,6 +81,7 @@ class DataSide final : private replication::Host {
   Front front_;
   std::shared_ptr<replication::Export> export_;
   Lists exported_;
+  std::vector<std::shared_ptr<serving::FeedService>> feeds_;
 };
 
 // It must outlive the simulation, though end() soon frees most of it.

@@ -91,6 +91,7 @@ Batch collect(Tally& tally, const Child& child, int status) {
 Plan Sweep::plan_for(std::uint64_t seed) const {
   Plan chosen = plan ? *plan : draw_plan(seed, nodes);
   chosen.seed = seed;
+  chosen.followed |= followed;
   return chosen;
 }
 

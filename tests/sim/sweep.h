@@ -18,6 +18,7 @@ struct Sweep {
   std::optional<Plan> plan;  // If set, every seed follows it.
   unsigned jobs = 1;
   bool safety_only = false;               // A seed that fails in any other way counts as passed.
+  bool followed = false;                  // Sets that in every Plan.
   Duration time_limit = Duration::max();  // No seed starts after this much real time.
   std::size_t failure_limit = SIZE_MAX;   // Nor after this many have failed.
 

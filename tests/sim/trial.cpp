@@ -3,6 +3,7 @@
 #include "base/testing.h"
 #include "sim/clients.h"
 #include "sim/faults/faults.h"
+#include "sim/following.h"
 #include "sim/health.h"
 #include "sim/operator.h"
 #include "sim/perturb.h"
@@ -45,6 +46,7 @@ class Trial {
   void run() {
     create_cluster(world_);
     clients_.start();
+    if (plan_.followed) following_.emplace(world_);
     world_.run_for(world_.stage.any_scale(1ms, 1s));
     complete_the_plan();
     if (plan_.scenario == Scenario::kPromotions) {
@@ -71,6 +73,7 @@ class Trial {
     }
     faults_ended_ = now();
     demand_agreement();
+    if (following_) following_->demand_agreement(clients_.slots());
     demand_rest();
   }
 
@@ -201,6 +204,7 @@ class Trial {
   World world_;
   Clients clients_;
   Faults faults_;
+  std::optional<Following> following_;
 };
 
 }  // namespace

@@ -11,6 +11,8 @@ namespace quorate::cluster {
 namespace {
 
 constexpr unsigned kTries = 4;  // Of offers to a target, before the path to it is doubted.
+// A retired shard's log is gone, so one that is followed first lets readers fetch its last changes.
+constexpr Duration kTimeForFeeds = 10s;
 
 }  // namespace
 
@@ -70,6 +72,7 @@ void MoveDriver::on(const Sender&, const Retire& retire) {
   if (!record || record->epoch != retire.epoch) return;
   pending_.directed = retire.epoch;
   pending_.retire = true;
+  pending_.feeds_served_until = std::min(pending_.feeds_served_until, timers_.now() + kTimeForFeeds);
 }
 
 const Record* MoveDriver::source_with_drop() const {
@@ -142,7 +145,8 @@ void MoveDriver::add_wishes(WantedChanges& wanted_changes) const {
   wanted_changes.begin_move = pending_.begin_move;
   wanted_changes.drop_move = pending_.drop_move;
   wanted_changes.abandon_move = pending_.abandon_move;
-  wanted_changes.retire = pending_.retire;
+  wanted_changes.retire = pending_.retire && (!assignment_.status()->followed ||
+                                              timers_.reached_or_wake(pending_.feeds_served_until));
   wanted_changes.may_stage = assignment_.status()->on_disk;
   // The range is stopped meanwhile. So a slow copy goes, if it can be spared, and a joiner comes afterwards.
   const std::vector<NodeId> awaited = awaited_savers();

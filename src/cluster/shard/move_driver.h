@@ -45,7 +45,8 @@ class MoveDriver {
     Epoch directed;  // The record at which the rebalancer aimed `begin_move` or `retire`.
     std::optional<Move> begin_move;
     bool retire = false;
-    MoveId unstaged;  // The outgoing move, while its target has not staged it.
+    Instant feeds_served_until = kNever;  // From when it is first told to retire.
+    MoveId unstaged;                      // The outgoing move, while its target has not staged it.
     Instant unstaged_until = kNever;
     MoveId drop_move;
     Instant drop_until = kNever;  // To claim it. Never, once it is claimed.

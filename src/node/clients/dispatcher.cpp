@@ -42,7 +42,9 @@ void Dispatcher::read_clocks() {
   now_ = os::now();
   turn_ends_at_ = std::min(turn_ends_at_, now_ + overload::kTimePerRound);
   const bool known = os::knows_cluster_time();
-  executor_.set_time(now_, os::cluster_micros(now_), known);
+  const std::int64_t micros = os::cluster_micros(now_);
+  executor_.set_time(now_, micros, known);
+  service_.set_time(micros / 1000);
 }
 
 // It builds the result in its place: copying one that has just been written stalls the processor.
@@ -333,8 +335,12 @@ void Dispatcher::push(Connection& client, std::string_view message) {
     ++stats_.clients_closed_for_memory;
     return clients_.drop(client);
   }
-  client.out().append(message);
-  replies_.pass(client, message.size());
+  stream(client, message);
+}
+
+void Dispatcher::stream(Connection& client, std::string_view bytes) {
+  client.out().append(bytes);
+  replies_.pass(client, bytes.size());
   clients_.count(client, 0, executing_);
 }
 

@@ -47,6 +47,8 @@ class Dispatcher {
   // These are safe inside the executor.
   // Queues a message behind the client's replies.
   void push(Connection& client, std::string_view message);
+  // The same for a caller that bounds the client's unsent output itself.
+  void stream(Connection& client, std::string_view bytes);
   // Comes before the push of a classic message, which then waits if the login may have been revoked.
   void guard_message(Connection& subscriber);
   // Runs no more of its requests, and closes it once its replies have left.

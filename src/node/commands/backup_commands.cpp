@@ -14,6 +14,7 @@
 #include "keyspace/message_effects.h"
 #include "node/clients/paced_export.h"
 #include "node/commands/families.h"
+#include "node/commands/feed_command.h"
 #include "resp/refusals.h"
 
 namespace quorate::node {
@@ -44,10 +45,12 @@ bool refuse_if_withheld(Call& call) {
   return true;
 }
 
-template <Access kAccess>
-void needs(Executor&, const Session&, Args, Need& need) {
-  need.access = kAccess;
+// Any node can tell a feed's reader whom to ask.
+void export_needs(Executor&, const Session&, Args args, Need& need) {
+  need.access = args.size() > 2 && is_word(args[2], "feed") ? Access::kNone : Access::kRead;
 }
+
+void import_needs(Executor&, const Session&, Args, Need& need) { need.access = Access::kWrite; }
 
 std::optional<Position> read_start(Call& call, Position end) {
   if (call.is(2, "changes") && call.size() == 3) return end;
@@ -60,6 +63,7 @@ std::optional<Position> read_start(Call& call, Position end) {
 
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
+  if (call.size() > 2 && call.is(2, "feed")) return export_feed(call);
   if (refuse_if_withheld(call)) return;
   replication::ShardCopy& replica = backup_parts(call).replica;
   Connection& client = client_of(call);
@@ -252,11 +256,42 @@ void take_part(Call& call) {
   call.reply.ok();
 }
 
+std::string take_entries(Call& call) {
+  auto& importing = client_of(call).extras().importing;
+  std::string entries = importing ? std::move(importing->begun) : std::string();
+  importing.reset();
+  entries += call[4];
+  return entries;
+}
+
+// KEYS token entries changes keys of slots that are being served, as one request.
+void put_keys(Call& call) {
+  const std::string entries = take_entries(call);
+  if (refuse_if_withheld(call)) return;
+  std::bitset<kLibrarySlot + 1> touched;
+  bool served = true, grows = false;
+  const bool sound =
+      keyspace::visit_effects(entries, [&](Slot slot, std::string_view, keyspace::EffectCode code) {
+        touched.set(slot);
+        grows |= code != keyspace::kDeleteKey;
+      });
+  for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);)
+    served &= owned_slots(call).contains(entry->slot);
+  if (!sound) return call.fail(kMalformed);
+  if (!served) return call.fail(kNotServed);
+  if (grows && call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
+  if (const auto shortage = call.executor.host().shortage(); grows && shortage)
+    return call.fail(text_of(*shortage));
+  if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
+
+  execute(call, fmt::format("{}{}{}", kGroupOpening, entries, kGroupClosing));
+  call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
+  call.reply.ok();
+}
+
 // LOAD takes entries of the restore's slots, and END those of the library.
 void go_on_with_restore(Call& call, bool end) {
-  auto& importing = client_of(call).extras().importing;
-  const std::string entries = (importing ? std::move(importing->begun) : std::string()).append(call[4]);
-  importing.reset();
+  const std::string entries = take_entries(call);
   if (refuse_after_recovery(call)) return;
   const SlotSet* const own = call.db.holds().slots_of(Hold::Kind::kRestore, call[3]);
   if (own == nullptr) return call.fail(text_of(resp::Reason::kNoRestore));
@@ -323,6 +358,7 @@ void import(Call& call) {
   if (call.is(2, "hold")) return begin_migration(call);
   if (call.is(2, "begin")) return begin_restore(call);
   if (call.is(2, "more") && call.size() == 4) return take_part(call);
+  if (call.is(2, "keys") && call.size() == 5) return put_keys(call);
   if ((call.is(2, "load") || call.is(2, "end")) && call.size() == 5)
     return go_on_with_restore(call, call.is(2, "end"));
   call.fail(kSyntaxError);
@@ -330,15 +366,15 @@ void import(Call& call) {
 
 constexpr Flags kFlags = kNoMulti | kAdmin;
 constexpr Command kBackupCommands[] = {
-    {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
-     "Returns the next part of a backup of this primary's slots, or of its stream of changes.",
-     needs<Access::kRead>},
+    {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries,
+     "[CHANGES [tenure offset] | FEED request]",
+     "Returns the next part of a backup of this primary's slots, or of its stream of changes.", export_needs},
     {"quorate|hold", -3, kFlags, Group::kCluster, kNoKeys, hold, "LIST | JOIN token | RELEASE token",
      "Lists the migrations that withhold this primary's slots, lets this connection read those slots, or "
      "serves them.",
      hold_needs},
     {"quorate|import", -3, kFlags, Group::kCluster, kNoKeys, import, "[step ...] entries",
-     "Applies part of a backup.", needs<Access::kWrite>},
+     "Applies part of a backup.", import_needs},
 };
 
 }  // namespace

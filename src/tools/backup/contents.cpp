@@ -4,13 +4,16 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "client/fan_out.h"
+#include "commands/arguments.h"
 #include "keyspace/holds.h"
 #include "keyspace/library.h"
 #include "keyspace/snapshot.h"
 #include "os/processors.h"
+#include "tools/backup/moment.h"
 
 namespace quorate::tools {
 namespace {
@@ -46,11 +49,32 @@ void merge_library(const std::map<std::string, std::string>& offered,
 
 }  // namespace
 
-BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet>& wanted,
-                               keyspace::UnixMillis now)
-    : now_(now) {
-  std::vector<storage::ArchivePart> needed;
-  for (storage::ArchivePart& part : storage::read_manifest(job.folder)) {
+std::vector<EntrySource> BackupContents::find_sources(const std::filesystem::path& folder) {
+  if (ShareFolder::all_in(folder).empty()) {
+    std::vector<EntrySource> sources;
+    for (const storage::ArchivePart& part : storage::read_manifest(folder))
+      sources.push_back(EntrySource::of_file(folder, part));
+    if (selection_.until)
+      throw std::runtime_error(
+          folder.string() +
+          " was saved without --follow, so it does not cover any time that --until could name");
+    return sources;
+  }
+  // A share that is missing must not pass for one that was not wanted.
+  if (!selection_.slots) selection_.slots = SlotSet::all();
+  const FollowedBackup backup(folder, *selection_.slots);
+  const std::vector<FollowedBackup::Span> spans = backup.spans();
+  if (spans.empty() && !selection_.until) throw std::runtime_error(backup.describe());
+  const Millis time = selection_.until ? *selection_.until : spans.back().last;
+  moment_ = fmt::format("{}\nThe restore returns to {}\n", backup.describe(), shown_time(time));
+  return backup.sources_at(time);
+}
+
+BackupContents::BackupContents(const BackupJob& job, Selection selection, keyspace::UnixMillis now)
+    : selection_(std::move(selection)), now_(now) {
+  const std::optional<SlotSet>& wanted = selection_.slots;
+  std::vector<EntrySource> needed;
+  for (EntrySource& part : find_sources(job.folder)) {
     const SlotSet used = part.slots & wanted.value_or(SlotSet::all());
     if (!(used & slots_).empty())
       throw std::runtime_error(fmt::format("{} holds slots {} twice", job.folder.string(), used.text()));
@@ -65,14 +89,13 @@ BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet
   const std::size_t at_once = std::clamp<std::size_t>(needed.size(), 1, job.parallel);
   memory_per_part_ = machine / kScratchShare / at_once;
   std::uint64_t total = 1, largest = 1;
-  for (const storage::ArchivePart& part : needed)
-    total += part.bytes, largest = std::max(largest, part.bytes);
+  for (const EntrySource& part : needed) total += part.bytes, largest = std::max(largest, part.bytes);
   const std::size_t busy = std::min(at_once, (total + largest / 2) / largest);  // Small parts soon end.
   threads_per_part_ = std::clamp<std::size_t>(os::usable_processors() / busy, 1, kMostThreadsForAPart);
 
   std::vector<std::optional<Part>> parts(needed.size());
   const auto examine = [&](std::size_t index) {
-    Part& part = parts[index].emplace(Part{SavedPart(job.folder, needed[index])});
+    Part& part = parts[index].emplace(Part{SavedPart(needed[index])});
     if (const std::optional<Slot> slot = part.saved.unlisted_slot(); slot && !wanted) {
       throw std::runtime_error(fmt::format(
           "{} has keys of slot {}, which {} does not list, so that may be damaged. To restore only "
@@ -88,37 +111,51 @@ BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet
 void BackupContents::measure(Part& part) {
   const SlotSet slots = part.saved.slots() & slots_;
   const auto weigh = [&](Keyspace& scratch, Slot slot) {
-    drop_expired(scratch, slot);
+    expired_keys_ += drop_unwanted(scratch, slot);
+    if (pattern()) {
+      for_each_item(scratch, slot, [&](const keyspace::Item& item) { keys_[slot].emplace_back(item.key()); });
+      std::ranges::sort(keys_[slot]);
+    }
     const std::uint64_t before = settled_bytes(scratch);
     scratch.store().drop(slot);
     bytes_[slot] = before - std::min(before, settled_bytes(scratch));
   };
   part.shares = part.saved.split(slots, threads_per_part_);
   client::fan_out(part.shares.size(), [&](std::size_t share) {
-    SavedPart::Library library =
-        part.saved.replay(part.shares[share], memory_per_part_ / part.shares.size(), weigh);
-    if (share == 0) part.library = std::move(library);
+    part.saved.replay(part.shares[share], memory_per_part_ / part.shares.size(), weigh);
   });
-  const auto mark = part.library.extract(std::string(keyspace::Holds::kKey));
-  for (const keyspace::Holds holds(mark ? mark.mapped() : ""); const keyspace::Hold& hold : holds.all()) {
-    if ((hold.slots & slots).empty()) continue;
-    throw std::runtime_error(fmt::format(
-        "{} holds only part of slots {:.200}, which were being {}", part.saved.name(),
-        (hold.slots & slots).text(), hold.kind == keyspace::Hold::Kind::kRestore ? "restored" : "migrated"));
+  for (const auto& [served, library] : part.saved.libraries()) {
+    const auto mark = library.find(std::string(keyspace::Holds::kKey));
+    for (const keyspace::Holds holds(mark != library.end() ? mark->second : "");
+         const keyspace::Hold& hold : holds.all()) {
+      const SlotSet partial = hold.slots & served & slots;
+      if (partial.empty()) continue;
+      throw std::runtime_error(
+          fmt::format("{} holds only part of slots {:.200}, which were being {}", part.saved.name(),
+                      partial.text(), hold.kind == keyspace::Hold::Kind::kRestore ? "restored" : "migrated"));
+    }
   }
 }
 
-void BackupContents::drop_expired(Keyspace& scratch, Slot slot) const {
-  std::vector<std::string> due;
+std::size_t BackupContents::drop_unwanted(Keyspace& scratch, Slot slot) const {
+  std::vector<std::string> others, due;
   for_each_item(scratch, slot, [&](const keyspace::Item& item) {
-    if (item.next_deadline() != keyspace::kNoDeadline && item.next_deadline() < now_)
+    if (pattern() && !commands::glob_match(*pattern(), item.key())) {
+      others.emplace_back(item.key());
+    } else if (item.next_deadline() != keyspace::kNoDeadline && item.next_deadline() < now_) {
       due.emplace_back(item.key());
+    }
   });
-  for (const std::string& key : due) {
-    scratch.begin(slot, now_);
-    scratch.find(key);
-    scratch.end();
+  for (const std::string& key : others) {
+    keyspace::Handle handle = scratch.store().locate(slot, key);
+    scratch.store().erase(handle);
   }
+  return std::ranges::count_if(due, [&](const std::string& key) {
+    scratch.begin(slot, now_);
+    const bool gone = scratch.find(key) == nullptr;
+    scratch.end();
+    return gone;
+  });
 }
 
 void BackupContents::describe(const Part& part, const SlotSet& slots,
@@ -132,7 +169,7 @@ void BackupContents::describe(const Part& part, const SlotSet& slots,
   };
   part.saved.replay(part.saved.slots() & slots, memory_per_part_ / part.shares.size(),
                     [&](Keyspace& scratch, Slot slot) {
-                      drop_expired(scratch, slot);
+                      drop_unwanted(scratch, slot);
                       for_each_item(scratch, slot, [&](const keyspace::Item& item) {
                         const keyspace::Recorder key(out, slot, item.key());
                         keyspace::describe(item, key);
@@ -153,16 +190,20 @@ std::uint64_t BackupContents::bytes_in(const SlotSet& slots) const {
 
 bool BackupContents::has_functions() const {
   return std::ranges::any_of(parts_, [](const Part& part) {
-    return std::ranges::any_of(part.library,
+    return std::ranges::any_of(part.saved.libraries() | std::views::values | std::views::join,
                                [](const auto& item) { return item.first.starts_with(kLibrary); });
   });
 }
 
 std::string BackupContents::library_for(const SlotSet& slots) const {
-  std::multimap<std::size_t, const Part*, std::greater<>> nearest;
-  for (const Part& part : parts_) nearest.emplace((part.saved.slots() & slots).size(), &part);
+  std::multimap<std::size_t, const SavedPart::Library*, std::greater<>> nearest;
+  for (const Part& part : parts_) {
+    for (const auto& [served, library] : part.saved.libraries())
+      nearest.emplace((served & slots).size(), &library);
+  }
   std::map<std::string, std::string> chosen;
-  for (const auto& [shared, part] : nearest) merge_library(part->library, chosen);
+  for (const auto& [shared, library] : nearest) merge_library(*library, chosen);
+  chosen.erase(std::string(keyspace::Holds::kKey));
 
   std::string entries;
   keyspace::EntryWriter writer(entries);

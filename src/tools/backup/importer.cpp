@@ -12,13 +12,7 @@ constexpr std::size_t kBatchesInFlight = 32;
 // A node may close a connection that is idle for longer, and a request that finds that out is in doubt.
 constexpr Duration kBriefPause = 20ms;
 
-// One try at a silent node can take all of the patience, so that counts from the first failure.
-void persist(absl::FunctionRef<void()> attempt) try { attempt(); } catch (const client::Error& error) {
-  if (error.lasting) throw;
-  client::retry_until(os::now() + kBackupTimeout, attempt, 50ms);
-}
-
-// The same for a step that is safe to repeat when it is in doubt.
+// As persist(), for a step that is safe to repeat when it is in doubt.
 void settle(absl::FunctionRef<void()> attempt) {
   for (Instant deadline = kNever;;) {
     try {
@@ -31,6 +25,11 @@ void settle(absl::FunctionRef<void()> attempt) {
 }
 
 }  // namespace
+
+void persist(absl::FunctionRef<void()> attempt) try { attempt(); } catch (const client::Error& error) {
+  if (error.lasting) throw;
+  client::retry_until(os::now() + kBackupTimeout, attempt, 50ms);
+}
 
 Address KnownPrimary::address() const {
   const std::lock_guard lock(mutex_);
@@ -62,6 +61,16 @@ std::string Importer::begin(const SlotSet& slots, bool replace) {
   };
   settle([&] { request(exchange); });
   return token;
+}
+
+// Each try has a token of its own, which makes the shard refuse an earlier try that comes late.
+void Importer::put(std::string_view entries) {
+  const auto exchange = [&] {
+    const resp::Reply opened = open();
+    trusted_until_ = os::now() + kBriefPause;
+    return opened.is_error() ? opened : send("KEYS", opened.elements.at(0).text, entries);
+  };
+  settle([&] { request(exchange); });
 }
 
 void Importer::add(const std::string& token, std::string_view entries, bool ends_key) {

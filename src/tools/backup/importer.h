@@ -17,6 +17,10 @@ struct InDoubt : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+// Repeats an attempt that throws a passing client::Error. One try at a silent node can take all of the
+// patience, so that counts from the first failure.
+void persist(absl::FunctionRef<void()> attempt);
+
 // The primary of the shard that has `slot`, as far as any of a restore's threads has found out.
 class KnownPrimary {
  public:
@@ -49,6 +53,8 @@ class Importer {
   // Returns once the shard has confirmed all that was added.
   void flush(const std::string& token);
   void end(const std::string& token, std::string_view library);
+  // In place of those four: replaces or deletes whole keys of slots that are being served, all at once.
+  void put(std::string_view entries);
 
  private:
   void send_batch(const std::string& token);

@@ -15,12 +15,16 @@ namespace {
 
 constexpr int kMaxLoads = 4;
 constexpr std::uint64_t kCountEvery = 64 << 10;  // The threads share their counters.
+constexpr std::size_t kUsualPut = 128 << 10;
+constexpr std::size_t kLargePut = kUsualPut + (1 << 20);
 
 // One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own. If its
 // user may not ask, it leaves all expiry to the nodes.
 keyspace::UnixMillis cluster_time(const BackupJob& job) {
   const resp::Reply time = client::Client(job.seed, job.access, kBackupTimeout).call({"TIME"});
-  return time.is_error() ? 0 : std::stoll(time.elements.at(0).text) * 1000;
+  return time.is_error()
+             ? 0
+             : std::stoll(time.elements.at(0).text) * 1000 + std::stoll(time.elements.at(1).text) / 1000;
 }
 
 // Whether restores that have stopped are all that holds a resharding up, so that no slot moves.
@@ -36,22 +40,14 @@ bool waits_for_restores(const Json& status) {
   return waits;
 }
 
-std::string entry_that_drops_the_library() {
-  std::string entry;
-  keyspace::EntryWriter writer(entry);
-  writer.add(kLibrarySlot, {}, keyspace::kDropSlot);
-  writer.close();
-  return entry;
-}
-
 }  // namespace
 
-Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replace)
+Restore::Restore(BackupJob job, Selection selection, bool replace)
     : job_(std::move(job)),
       replace_(replace),
-      contents_(job_, slots, std::min(cluster_time(job_), os::unix_micros() / 1000)) {
-  for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, this->slots())) {
-    const SlotSet restored = shard.slots & this->slots();
+      contents_(job_, std::move(selection), std::min(cluster_time(job_), os::unix_micros() / 1000)) {
+  for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, slots())) {
+    const SlotSet restored = shard.slots & slots();
     if (restored.empty()) continue;
     const Slot first = restored.ranges().front().first;
     targets_.push_back(
@@ -61,10 +57,17 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
     const Sizes sizes = Sizes::fetch(target.shard.primary, job_.access);
-    target.keys_deleted = sizes.keys_in(target.restored);
+    const std::uint64_t saved = contents_.bytes_in(target.restored);
     target.bytes_now = sizes.bytes();
-    target.bytes_after =
-        sizes.bytes() - sizes.bytes_in(target.restored) + contents_.bytes_in(target.restored);
+    if (contents_.pattern()) {
+      // A key that is overwritten or deleted is taken to be of the same size as the saved ones.
+      const KeyCounts& keys = target.keys = matching_.survey(*target.primary, job_.access, target.restored);
+      const std::uint64_t more = keys.added - std::min(keys.added, keys.deleted);
+      target.bytes_after = sizes.bytes() + (more == 0 ? 0 : saved / (keys.added + keys.overwritten) * more);
+    } else {
+      target.keys.deleted = sizes.keys_in(target.restored);
+      target.bytes_after = sizes.bytes() - sizes.bytes_in(target.restored) + saved;
+    }
     target.maxmemory = sizes.maxmemory;
     target.disk = std::min(sizes.disk, least_disk_of_replicas(target.shard.primary, session));
   });
@@ -85,10 +88,10 @@ void Restore::check() {
 
 void Restore::check(const Target& target) const {
   const std::string name = target.shard.primary.text();
-  if (target.keys_deleted != 0 && !replace_) {
+  if (const std::uint64_t keys = target.keys.deleted + target.keys.overwritten; keys != 0 && !replace_) {
     throw std::runtime_error(
-        fmt::format("{} holds {} keys in those slots: restore into an empty cluster, or give --replace", name,
-                    target.keys_deleted));
+        fmt::format("{} holds {} keys {}: restore into an empty cluster, or give --replace", name, keys,
+                    contents_.pattern() ? "that match" : "in those slots"));
   }
   if (!fits(target.bytes_after, target.maxmemory)) {
     throw std::runtime_error(
@@ -103,7 +106,8 @@ void Restore::check(const Target& target) const {
                     name, shown_bytes(target.bytes_after), shown_bytes(target.disk)));
   }
   importer_for(target).probe();
-  if (replace_ || target.restored != target.shard.slots || !contents_.has_functions()) return;
+  if (replace_ || contents_.pattern() || target.restored != target.shard.slots || !contents_.has_functions())
+    return;
   client::Client primary(target.primary->address(), job_.access, kBackupTimeout);
   if (!primary.demand({"FUNCTION", "LIST"}).elements.empty())
     throw std::runtime_error(name + " holds functions, and so does the backup: give --replace");
@@ -117,13 +121,14 @@ void Restore::begin(Target& target) const {
 void Restore::end(const Target& target) const {
   std::string library;
   if (target.restored == target.shard.slots)
-    library = (replace_ ? entry_that_drops_the_library() : "") + contents_.library_for(target.restored);
+    library = std::string(replace_ ? kDropLibrary : "") + contents_.library_for(target.restored);
   importer_for(target).end(target.token, library);
 }
 
 void Restore::run(BackupProgress& progress) {
   check();  // The operator may have taken a while to agree.
   progress.shards = contents_.parts().size();
+  if (contents_.pattern()) return put_matching_keys(progress);
   try {
     std::vector<Target*> left;
     for (Target& target : targets_) left.push_back(&target);
@@ -143,6 +148,60 @@ void Restore::run(BackupProgress& progress) {
                     "that it has emptied refuse clients",
                     error.what()));
   }
+}
+
+// A request ends with a slot, so that keys which share a hash tag change together, unless it has grown large.
+void Restore::put_matching_keys(BackupProgress& progress) try {
+  client::fan_out(targets_.size(), [&](std::size_t index) {
+    Target& target = targets_[index];
+    target.keys = matching_.survey(*target.primary, job_.access, target.restored);
+    check(target);
+  });
+  std::vector<std::size_t> by_slot(kSlotCount);
+  std::deque<Importer> importers;
+  std::vector<std::mutex> turns(targets_.size());
+  for (const Target& target : targets_) {
+    target.restored.for_each([&](Slot slot) { by_slot[slot] = importers.size(); });
+    importers.push_back(importer_for(target));
+  }
+  for_each_share(progress, [&](const BackupContents::Part& part, const SlotSet& share) {
+    std::string request;
+    std::optional<Slot> open;
+    const auto send_over = [&](std::size_t bytes) {
+      if (request.size() <= bytes) return;
+      const std::lock_guard turn(turns[by_slot[*open]]);
+      importers[by_slot[*open]].put(request);
+      progress.bytes += std::exchange(request, {}).size();
+    };
+    const auto add = [&](Slot slot, std::string_view entries, bool ends_key) {
+      if (open != slot) {
+        send_over(open && by_slot[*open] == by_slot[slot] ? kUsualPut : 0);
+        open = slot;
+        matching_.take_deletions(slot, [&](std::string_view entry) {
+          request += entry;
+          send_over(kLargePut);
+        });
+      }
+      request += entries;
+      if (ends_key) send_over(kLargePut);
+    };
+    contents_.describe(part, share, add);
+    share.for_each([&](Slot slot) { add(slot, {}, true); });  // The backup has nothing of some.
+    send_over(0);
+  });
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(
+      fmt::format("{}; the restore is incomplete, so run it again with --replace", error.what()));
+}
+
+void Restore::for_each_share(BackupProgress& progress, ShareTask task) const {
+  const auto do_part = [&](std::size_t index) {
+    const BackupContents::Part& part = contents_.parts()[index];
+    client::fan_out(part.shares.size(), [&](std::size_t share) { task(part, part.shares[share]); });
+    ++progress.shards_done;
+  };
+  progress.shards_done = 0;
+  client::fan_out(contents_.parts().size(), do_part, job_.parallel);
 }
 
 std::vector<Restore::Target*> Restore::load(const std::vector<Target*>& targets,
@@ -184,15 +243,9 @@ std::vector<Restore::Target*> Restore::load(const std::vector<Target*>& targets,
       count(target);
     }
   };
-  const auto load_part = [&](std::size_t index) {
-    const BackupContents::Part& part = contents_.parts()[index];
-    client::fan_out(part.shares.size(), [&](std::size_t share) {
-      if (const SlotSet own = part.shares[share] & slots; !own.empty()) load_share(part, own);
-    });
-    ++progress.shards_done;
-  };
-  progress.shards_done = 0;
-  client::fan_out(contents_.parts().size(), load_part, job_.parallel);
+  for_each_share(progress, [&](const BackupContents::Part& part, const SlotSet& share) {
+    if (const SlotSet own = share & slots; !own.empty()) load_share(part, own);
+  });
 
   std::vector<Target*> unfinished;
   for (std::size_t target = 0; target < targets.size(); ++target) {

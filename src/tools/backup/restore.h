@@ -1,9 +1,8 @@
 // Loads a backup, or some of its slots, into a cluster of any size. Each shard refuses those slots from when
-// it empties them until it has all of their keys.
+// it empties them until it has all of their keys. A restore of the keys that match a pattern refuses nothing.
 #pragma once
 
-#include "tools/backup/contents.h"
-#include "tools/backup/importer.h"
+#include "tools/backup/matching_keys.h"
 
 namespace quorate::tools {
 
@@ -14,7 +13,7 @@ class Restore {
     ShardSlots shard;
     SlotSet restored;
     std::unique_ptr<KnownPrimary> primary;
-    std::uint64_t keys_deleted = 0;
+    KeyCounts keys;  // With no pattern, every key counts as deleted.
     std::uint64_t bytes_now = 0;
     std::uint64_t bytes_after = 0;
     std::uint64_t maxmemory = 0;
@@ -22,11 +21,11 @@ class Restore {
     std::string token;  // Of the present try to load it.
   };
 
-  // Checks the files and measures the cluster, and changes nothing. With no `slots`, it takes all of the
-  // backup's.
-  Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replace);
+  // Checks the files and measures the cluster, and changes nothing.
+  Restore(BackupJob job, Selection selection, bool replace);
 
   const SlotSet& slots() const { return contents_.slots(); }
+  const BackupContents& contents() const { return contents_; }
   const std::vector<Target>& targets() const { return targets_; }
   // Throws unless the data fits, every target takes writes, no slots are moving, and no key is in the way
   // without `replace`.
@@ -40,11 +39,15 @@ class Restore {
   void end(const Target& target) const;
   // Returns those that may lack some of their data.
   std::vector<Target*> load(const std::vector<Target*>& targets, BackupProgress& progress) const;
+  using ShareTask = absl::FunctionRef<void(const BackupContents::Part&, const SlotSet& share)>;
+  void for_each_share(BackupProgress& progress, ShareTask task) const;
+  void put_matching_keys(BackupProgress& progress);
 
   const BackupJob job_;
   const bool replace_;
   std::vector<Address> nodes_ = fetch_nodes(job_);
   const BackupContents contents_;
+  MatchingKeys matching_{contents_};
   std::vector<Target> targets_;
 };
 

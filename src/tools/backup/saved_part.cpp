@@ -1,6 +1,7 @@
 #include "tools/backup/saved_part.h"
 
 #include <algorithm>
+#include <list>
 #include <set>
 
 #include "base/entry.h"
@@ -9,6 +10,50 @@
 namespace quorate::tools {
 
 using keyspace::Keyspace;
+
+namespace {
+
+// The library that serves each slot. Slots share one for as long as they have had the same changes.
+class SlotLibraries {
+ public:
+  explicit SlotLibraries(const SlotSet& slots) { groups_.emplace_back().slots = slots; }
+
+  bool apply(std::string_view entry, const SlotSet& served) {
+    if (entry == kGroupOpening || entry == kGroupClosing) return true;
+    for (Group& group : groups_) {
+      const SlotSet others = group.slots - served;
+      if (others == group.slots) continue;
+      if (!others.empty()) {
+        group.slots = group.slots - others;
+        groups_.emplace_front().slots = others;
+        groups_.front().keys.apply(replication::describe_library(group.keys));
+      }
+      if (!group.keys.apply(entry)) return false;
+    }
+    return true;
+  }
+
+  std::vector<std::pair<SlotSet, SavedPart::Library>> all() const {
+    std::vector<std::pair<SlotSet, SavedPart::Library>> libraries;
+    for (const Group& group : groups_) {
+      SavedPart::Library& library = libraries.emplace_back(group.slots, SavedPart::Library()).second;
+      for_each_item(group.keys, kLibrarySlot, [&](const keyspace::Item& item) {
+        if (item.type() == keyspace::Type::kString) library.emplace(item.key(), keyspace::string_value(item));
+      });
+    }
+    return libraries;
+  }
+
+ private:
+  struct Group {
+    SlotSet slots;
+    Keyspace keys{1};
+  };
+
+  std::list<Group> groups_;
+};
+
+}  // namespace
 
 std::uint64_t settled_bytes(Keyspace& scratch) {
   while (scratch.free_step()) {
@@ -23,17 +68,27 @@ void for_each_item(const Keyspace& scratch, Slot slot, const Keyspace::Visit& vi
   } while (cursor != 0);
 }
 
-SavedPart::SavedPart(std::filesystem::path folder, storage::ArchivePart stored)
-    : folder_(std::move(folder)), stored_(std::move(stored)) {
+EntrySource EntrySource::of_file(const std::filesystem::path& folder, const storage::ArchivePart& stored) {
+  return {folder / stored.file, stored.slots, stored.bytes, [=](Visit visit) {
+            storage::read_part(folder, stored,
+                               [&](std::string_view entries) { visit(entries, stored.slots); });
+          }};
+}
+
+SavedPart::SavedPart(EntrySource source) : source_(std::move(source)) {
   std::vector<std::uint64_t> last(kLibrarySlot + 1);
   std::uint64_t block = 0;
-  storage::read_part(folder_, stored_, [&](std::string_view entries) {
+  SlotLibraries libraries(slots());
+  source_.read([&](std::string_view entries, const SlotSet& served) {
     for (++block; !entries.empty();) {
       const std::optional<Entry> entry = take_entry(entries);
-      if (!entry || entry->slot > kLibrarySlot) throw std::runtime_error(name() + " holds malformed entries");
+      if (!entry || entry->slot > kLibrarySlot ||
+          (entry->slot == kLibrarySlot && !libraries.apply(entry->whole, served)))
+        throw std::runtime_error(name() + " holds malformed entries");
       last[entry->slot] = block;
     }
   });
+  libraries_ = libraries.all();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (last[slot] != 0) last_blocks_.emplace(slot, last[slot]);
   }
@@ -52,7 +107,7 @@ std::vector<SlotSet> SavedPart::split(const SlotSet& slots, std::size_t most) co
   for (const auto& [slot, block] : last_blocks_) {
     if (slots.contains(slot)) used.push_back(slot);
   }
-  const std::size_t count = std::min({most, used.size(), stored_.bytes / kBytesWorthAThread});
+  const std::size_t count = std::min({most, used.size(), source_.bytes / kBytesWorthAThread});
   std::vector<SlotSet> runs{slots};
   for (std::size_t run = 1; run < count; ++run) {
     const SlotSet rest = slots & SlotSet(used[run * used.size() / count], kSlotCount - 1);
@@ -74,19 +129,17 @@ void SavedPart::apply(Keyspace& scratch, std::string_view entries, const std::ve
   apply_run(run, entries.data());
 }
 
-SavedPart::Library SavedPart::replay(const SlotSet& slots, std::uint64_t memory, Visit visit) const {
+void SavedPart::replay(const SlotSet& slots, std::uint64_t memory, Visit visit) const {
   std::set<Slot> left;
   for (const auto& [slot, block] : last_blocks_) {
     if (slots.contains(slot)) left.insert(slot);
   }
-  Library library;
-  do {
+  while (!left.empty()) {
     Keyspace scratch;
     const std::uint64_t limit = Keyspace::used_bytes() + memory;
     std::set<Slot> open = std::exchange(left, {});
     std::vector<bool> held(kLibrarySlot + 1);
     std::multimap<std::uint64_t, Slot> ending;
-    held[kLibrarySlot] = true;
     for (const Slot slot : open) {
       held[slot] = true;
       ending.emplace(last_blocks_.at(slot), slot);
@@ -97,7 +150,7 @@ SavedPart::Library SavedPart::replay(const SlotSet& slots, std::uint64_t memory,
       open.erase(slot);
     };
     std::uint64_t block = 0;
-    storage::read_part(folder_, stored_, [&](std::string_view entries) {
+    source_.read([&](std::string_view entries, const SlotSet&) {
       apply(scratch, entries, held);
       for (auto [next, end] = ending.equal_range(++block); next != end; ++next) {
         if (!held[next->second]) continue;
@@ -106,11 +159,7 @@ SavedPart::Library SavedPart::replay(const SlotSet& slots, std::uint64_t memory,
       }
       while (settled_bytes(scratch) > limit && open.size() > 1) close(*left.insert(*open.rbegin()).first);
     });
-    for_each_item(scratch, kLibrarySlot, [&](const keyspace::Item& item) {
-      if (item.type() == keyspace::Type::kString) library.emplace(item.key(), keyspace::string_value(item));
-    });
-  } while (!left.empty());
-  return library;
+  }
 }
 
 }  // namespace quorate::tools

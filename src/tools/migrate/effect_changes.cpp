@@ -142,7 +142,7 @@ class Translator {
 }  // namespace
 
 void report_effects(const Entry& entry, std::uint64_t offset, ChangeListener& listener) {
-  if (is_of_messages(entry)) return;
+  if (entry.is_of_messages()) return;
   std::string_view key;
   for (ByteReader in(entry.effects); in.left() > 0;) {
     const auto byte = in.fixed<EffectCode>();

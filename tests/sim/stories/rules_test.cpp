@@ -657,9 +657,11 @@ std::optional<Violation> ending_of(void (*story)()) {
   return std::nullopt;
 }
 
-std::optional<Violation> search() {
+std::optional<Violation> search(const std::string& rule) {
   for (std::uint64_t seed = 1; seed <= 5000; ++seed) {
-    std::optional<Violation> violation = run_trial(draw_plan(seed)).violation;
+    Plan plan = draw_plan(seed);
+    plan.followed = rule.starts_with('C');
+    std::optional<Violation> violation = run_trial(plan).violation;
     if (violation && violation->of_safety) return Violation{violation->kind, fmt::format("seed {}", seed)};
   }
   return std::nullopt;
@@ -693,7 +695,7 @@ TEST_P(Rule, IsCaughtWhenBroken) {
   switches()[rule] = true;
   if (kStories.contains(rule)) Stage::awaited = {kStories.at(rule).violation};
   const std::optional<Violation> caught =
-      kStories.contains(rule) ? ending_of(kStories.at(rule).story) : search();
+      kStories.contains(rule) ? ending_of(kStories.at(rule).story) : search(rule);
   ASSERT_TRUE(caught);
   if (kStories.contains(rule)) {
     EXPECT_EQ(caught->kind, kStories.at(rule).violation) << caught->detail;

@@ -25,6 +25,14 @@ TEST(Seeds, TheOtherMixes) {
   }
 }
 
+TEST(Seeds, WithAFeedOfChanges) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Plan plan = draw_plan(seed % kMixes * kSeedsPerMix + seed);
+    plan.followed = true;
+    expect_pass(plan);
+  }
+}
+
 TEST(Seeds, LargerClusters) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) expect_pass(draw_plan(seed, 60));
 }

@@ -26,8 +26,8 @@ TEST(SavedPart, GivesEachSlotOnceAsItEndedWithAnyMemory) {
   }
   const storage::ArchivePart stored = writer.finish(SlotSet::all());
   storage::write_manifest(folder, {stored});
-  const SavedPart part(folder, stored);
-  const BackupContents contents({.folder = folder}, std::nullopt, 1);
+  const SavedPart part(EntrySource::of_file(folder, stored));
+  const BackupContents contents({.folder = folder}, {}, 1);
   EXPECT_NEAR(contents.bytes_in(SlotSet::all()), kSlots * 100'000, kSlots * 20'000);
 
   for (const std::uint64_t memory : {0, 500'000, 100'000'000}) {

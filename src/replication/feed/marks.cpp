@@ -1,0 +1,33 @@
+#include "replication/feed/marks.h"
+
+namespace quorate::feed {
+namespace {
+
+constexpr std::size_t kMostLandings = 4096;
+
+}  // namespace
+
+void append_mark(std::string& entries, const Mark& mark) {
+  const std::size_t start = begin_entry(entries, kLibrarySlot);
+  entries += kMarkEffect;
+  ByteWriter(entries).string(encoded(mark));
+  end_entry(entries, start);
+}
+
+std::optional<Mark> mark_in(const Entry& entry) {
+  return entry.is_mark() ? decoded<Mark>(ByteReader(entry.effects.substr(1)).string()) : std::nullopt;
+}
+
+void MarkIndex::note(const Mark& mark, Offset at) {
+  if (const auto* time = std::get_if<TimeMark>(&mark)) followed_ = time->followed;
+  if (const auto* arrival = std::get_if<Arrival>(&mark)) {
+    if (landings_.size() == kMostLandings) landings_.pop_front();
+    landings_.push_back({at, arrival->slots, arrival->source});
+  }
+}
+
+void MarkIndex::cut(Offset end) {
+  while (!landings_.empty() && landings_.back().at >= end) landings_.pop_back();
+}
+
+}  // namespace quorate::feed

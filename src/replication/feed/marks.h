@@ -1,0 +1,74 @@
+// Marks: entries that change no data, and tell a feed when the others ran and where slots came from. Being in
+// the stream, they outlast whatever the stream does. docs/dev/design-feed.md has the rules.
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "base/entry.h"
+
+namespace quorate::feed {
+
+using Millis = std::int64_t;  // The cluster's time, since 1970.
+
+// A place between two requests in a shard's stream.
+struct Place {
+  ShardId shard;
+  Position position;
+
+  QUORATE_FIXED_FIELDS(shard, position)
+  friend bool operator==(const Place&, const Place&) = default;
+};
+
+// The entries up to the next such mark ran in this millisecond.
+struct TimeMark {
+  Millis time = 0;
+  bool followed = false;  // A feed has been read lately, so every copy keeps its recent log.
+
+  QUORATE_FIELDS(time, followed)
+};
+
+// From here on, the entries of these slots are no client's: they purge the slots, or bring them in.
+struct Departure {
+  SlotSet slots;
+
+  QUORATE_FIELDS(slots)
+};
+
+// Here these slots hold what the move's source had at `source`. The move may yet be abandoned.
+struct Arrival {
+  SlotSet slots;
+  Place source;
+  Millis time = 0;
+  std::string_view library;  // Entries that replace a library slot with this shard's.
+
+  QUORATE_FIELDS(slots, source, time, library)
+};
+
+using Mark = std::variant<TimeMark, Departure, Arrival>;
+
+void append_mark(std::string& entries, const Mark& mark);
+// None for another entry, or a later release's mark. It points into the entry.
+std::optional<Mark> mark_in(const Entry& entry);
+
+// What a copy remembers of the marks that it has applied. It forgets only the oldest.
+class MarkIndex {
+ public:
+  struct Landing {
+    Offset at;  // Of the Arrival.
+    SlotSet slots;
+    Place source;
+  };
+
+  void note(const Mark& mark, Offset at);
+  void cut(Offset end);
+
+  bool followed() const { return followed_; }
+  const std::deque<Landing>& landings() const { return landings_; }  // Oldest first.
+
+ private:
+  bool followed_ = false;
+  std::deque<Landing> landings_;
+};
+
+}  // namespace quorate::feed

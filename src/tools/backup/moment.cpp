@@ -1,0 +1,134 @@
+#include "tools/backup/moment.h"
+
+#include <fmt/core.h>
+
+#include <ranges>
+#include <set>
+
+#include "tools/backup/times.h"
+
+namespace quorate::tools {
+namespace {
+
+constexpr std::size_t kMostSpansShown = 10;
+
+// A slot that moves is dated by another shard's clock. So each slot ends at its own first change that is too
+// late, and is then in a state that it once had, whatever those clocks said.
+void read_until(const ShareFolder& share, const TrackState& track, const SlotSet& slots, Millis time,
+                EntrySource::Visit visit) {
+  storage::read_part(share.path(), {ShareFolder::base_name(track.id), {}, track.base_bytes},
+                     [&](std::string_view entries) { visit(entries, slots); });
+  std::vector<bool> ended;
+  const auto take = [&](const feed::Batch& batch) {
+    for (const feed::Run& run : batch.runs) {
+      if (run.time < time && ended.empty()) {
+        visit(run.entries, batch.slots);
+        continue;
+      }
+      ended.resize(kSlotCount);
+      for (std::string_view rest = run.entries; const std::optional<Entry> entry = take_entry(rest);) {
+        const bool has_keys = entry->slot < kSlotCount;
+        if (has_keys && run.time >= time) ended[entry->slot] = true;
+        if (has_keys ? !ended[entry->slot] : run.time < time) visit(entry->whole, batch.slots);
+      }
+    }
+  };
+  SlotSet left = slots;
+  for (std::uint64_t file = track.id.first_file; !left.empty(); ++file)
+    left = left - share.read(file, track.id, take).slots_at(time);
+}
+
+// A track that was lost when the clocks were set back claims times that have yet to come. It knows no more
+// than the newest track of the same slots.
+std::vector<TrackState> without_false_futures(std::vector<TrackState> tracks) {
+  std::vector<Millis> newest(kSlotCount);
+  for (TrackState& track : std::views::reverse(tracks)) {
+    for (TrackState::Reach& reach : track.reaches) {
+      reach.slots.for_each([&](Slot slot) {
+        if (newest[slot] == 0) newest[slot] = std::max(reach.cursor.through, track.from);
+        if (reach.lost) reach.cursor.through = std::min(reach.cursor.through, newest[slot]);
+      });
+    }
+  }
+  return tracks;
+}
+
+}  // namespace
+
+FollowedBackup::FollowedBackup(std::filesystem::path folder, SlotSet wanted)
+    : folder_(std::move(folder)), wanted_(std::move(wanted)) {
+  for (const ShareFolder& share : ShareFolder::all_in(folder_)) {
+    for (TrackState& track : without_false_futures(share.tracks(damage_)))
+      tracks_.emplace_back(share, std::move(track));
+  }
+  std::ranges::sort(tracks_, std::greater(), [](const auto& each) { return each.second.id; });
+  for (const auto& [share, track] : tracks_) {
+    const ClusterId own = track.reaches.at(0).cursor.cluster;
+    const ClusterId newest = tracks_.front().second.reaches.at(0).cursor.cluster;
+    if (own != newest && !related(own, newest)) {
+      throw std::runtime_error(fmt::format("{} and {} are of different clusters", share.path().string(),
+                                           tracks_.front().first.path().string()));
+    }
+  }
+}
+
+SlotSet FollowedBackup::uncovered_at(Millis time) const {
+  SlotSet left = wanted_;
+  for (const auto& [share, track] : tracks_) left = left - track.slots_at(time);
+  return left;
+}
+
+std::vector<FollowedBackup::Span> FollowedBackup::spans() const {
+  std::set<Millis> edges;
+  for (const auto& [share, track] : tracks_) {
+    edges.insert(track.from);
+    for (const TrackState::Reach& reach : track.reaches) edges.insert(reach.cursor.through);
+  }
+  std::vector<Span> spans;
+  for (Millis before = 0; const Millis edge : edges) {
+    if (uncovered_at(edge).empty()) {
+      if (spans.empty() || spans.back().last != before) spans.push_back({before + 1});
+      spans.back().last = edge;
+    }
+    before = edge;
+  }
+  return spans;
+}
+
+std::string FollowedBackup::describe() const {
+  const std::vector<Span> all = spans();
+  std::string text = folder_.string() + " covers ";
+  const std::size_t hidden = all.size() - std::min(all.size(), kMostSpansShown);
+  if (hidden != 0) text += fmt::format("{} earlier spans", hidden);
+  for (std::size_t index = hidden; index < all.size(); ++index)
+    text += fmt::format("{}{} to {}", index == 0 ? "" : ", and ", shown_time(all[index].first),
+                        shown_time(all[index].last));
+  if (all.empty()) {
+    SlotSet absent = wanted_;
+    for (const auto& [share, track] : tracks_) absent = absent - track.slots_at(track.from + 1);
+    text += absent.empty() ? "no one time for all of those slots"
+                           : fmt::format("no time for slots {:.200}", absent.text());
+  }
+  return damage_.empty() ? text : text + ". " + damage_.front();
+}
+
+std::vector<EntrySource> FollowedBackup::sources_at(Millis time) const {
+  if (const SlotSet lacking = uncovered_at(time); !lacking.empty()) {
+    throw std::runtime_error(
+        fmt::format("the backup does not cover {}{}, so nothing was changed. {}", shown_time(time),
+                    lacking == wanted_ ? "" : fmt::format(" for slots {:.200}", lacking.text()), describe()));
+  }
+  std::vector<EntrySource> sources;
+  SlotSet left = wanted_;
+  for (const auto& [share, track] : tracks_) {
+    const SlotSet slots = left & track.slots_at(time);
+    if (slots.empty()) continue;
+    left = left - slots;
+    sources.push_back({(share.path() / ShareFolder::base_name(track.id)).string() + " with its changes",
+                       slots, track.base_bytes + track.changes_bytes,
+                       std::bind_front(read_until, share, track, slots, time)});
+  }
+  return sources;
+}
+
+}  // namespace quorate::tools

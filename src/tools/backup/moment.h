@@ -1,0 +1,34 @@
+// Which files of a following backup give each slot as it was at a time.
+#pragma once
+
+#include "tools/backup/saved_part.h"
+#include "tools/backup/share_folder.h"
+
+namespace quorate::tools {
+
+class FollowedBackup {
+ public:
+  struct Span {
+    Millis first;
+    Millis last;
+  };
+
+  FollowedBackup(std::filesystem::path folder, SlotSet wanted);
+
+  // The times that it has for all of the wanted slots, oldest first.
+  std::vector<Span> spans() const;
+  std::string describe() const;  // That in words, with any damage that it has met.
+  // They hold every change from before that time, and no other. Throws std::runtime_error unless the time is
+  // covered.
+  std::vector<EntrySource> sources_at(Millis time) const;
+
+ private:
+  SlotSet uncovered_at(Millis time) const;
+
+  const std::filesystem::path folder_;
+  const SlotSet wanted_;
+  std::vector<std::pair<ShareFolder, TrackState>> tracks_;  // Newest first.
+  std::vector<std::string> damage_;
+};
+
+}  // namespace quorate::tools
