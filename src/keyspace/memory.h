@@ -68,6 +68,27 @@ struct Allocator {
   friend bool operator==(Allocator, Allocator) { return true; }
 };
 
+// For the nodes of a library's container, which the Defragmenter cannot move. In the heap, each would keep a
+// whole slab.
+template <typename T>
+struct PinnedAllocator {
+  using value_type = T;
+
+  PinnedAllocator() = default;
+  template <typename Other>
+  PinnedAllocator(const PinnedAllocator<Other>&) {}  // NOLINT(google-explicit-constructor)
+
+  T* allocate(std::size_t count) {
+    allocated_bytes += size_class(count * sizeof(T));
+    return std::allocator<T>().allocate(count);
+  }
+  void deallocate(T* memory, std::size_t count) {
+    allocated_bytes -= size_class(count * sizeof(T));
+    std::allocator<T>().deallocate(memory, count);
+  }
+  friend bool operator==(PinnedAllocator, PinnedAllocator) { return true; }
+};
+
 using Bytes = std::basic_string<char, std::char_traits<char>, Allocator<char>>;
 
 }  // namespace quorate::keyspace

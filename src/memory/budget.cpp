@@ -7,7 +7,7 @@ namespace {
 constexpr std::int64_t kFastestBytesPerMicrosecond = 4000;
 constexpr Duration kShortestGap = 4ms;
 constexpr Duration kLongestGap = 1s;
-// Looking at a descriptor takes under half a microsecond, so a reading takes a millisecond at most.
+// Looking at a descriptor takes under half a microsecond, so a usual reading takes a millisecond at most.
 constexpr std::size_t kMostDescriptors = 2048;
 constexpr Duration kTimePerDescriptor = 1ms;
 constexpr Duration kTimePerWatchedDescriptor = 8us;
@@ -64,10 +64,14 @@ void Budget::measure(std::size_t descriptors) {
 bool Budget::tick(Instant now) {
   if (now < read_at_) return false;
   const Duration gap = now - std::exchange(last_read_at_, now);
-  const auto descriptors = [&](Duration each) { return std::min<std::size_t>(gap / each, kMostDescriptors); };
-  const bool watching = must_watch_sockets();
-  measure(descriptors(watching ? kTimePerWatchedDescriptor : kTimePerDescriptor));
-  if (!watching && must_watch_sockets()) measure(descriptors(kTimePerWatchedDescriptor));
+  measure(std::min<std::size_t>(gap / (must_watch_sockets() ? kTimePerWatchedDescriptor : kTimePerDescriptor),
+                                kMostDescriptors));
+  // What the machine's sockets have gained may all be in this process's.
+  if (must_watch_sockets() && reading_.unseen > least_unseen_ + least() / 2) {
+    measure(SIZE_MAX);
+    least_unseen_ = reading_.unseen;
+  }
+  least_unseen_ = std::min(least_unseen_, reading_.unseen);
   if (room_ < kept_from(Rank::kWork) || excess() > 0) {
     meter_.return_freed_memory();
     measure(0);

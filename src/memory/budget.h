@@ -84,6 +84,7 @@ class Budget {
   std::optional<std::int64_t> new_bound_;
   std::int64_t bound_ = kUnlimited;  // Of what the meter reads.
   Reading reading_;
+  std::size_t least_unseen_ = 0;  // Since it last looked at all descriptors at once.
   std::size_t used_ = 0;
   std::int64_t room_ = kUnlimited;
   bool exhausted_ = false;

@@ -57,7 +57,7 @@ class LargeHash final : public Object {
   void release(Item* item);
 
   HashTable<Item> fields_;
-  std::set<Deadline, std::less<>, Allocator<Deadline>> deadlines_;
+  std::set<Deadline, std::less<>, PinnedAllocator<Deadline>> deadlines_;
   std::size_t field_bytes_ = 0;
 };
 

@@ -16,7 +16,7 @@ namespace quorate::keyspace {
 
 template <typename Value>
 using IdMap =
-    absl::btree_map<StreamId, Value, std::less<StreamId>, Allocator<std::pair<const StreamId, Value>>>;
+    absl::btree_map<StreamId, Value, std::less<StreamId>, PinnedAllocator<std::pair<const StreamId, Value>>>;
 
 // `names` and `values` each hold `pairs` strings, as ByteWriter::string writes them.
 struct StreamEntry {

@@ -17,13 +17,13 @@ namespace quorate::keyspace {
 
 // Its values stay where they are until they are erased.
 template <typename Value>
-using NameMap = std::map<Bytes, Value, std::less<>, Allocator<std::pair<const Bytes, Value>>>;
+using NameMap = std::map<Bytes, Value, std::less<>, PinnedAllocator<std::pair<const Bytes, Value>>>;
 
 struct Consumer {
   std::string_view name;
   UnixMillis seen = 0;               // When it last asked for entries,
   std::optional<UnixMillis> active;  // and when it last got any.
-  absl::btree_set<StreamId, std::less<StreamId>, Allocator<StreamId>> pending;
+  absl::btree_set<StreamId, std::less<StreamId>, PinnedAllocator<StreamId>> pending;
 };
 
 // An entry that was delivered and is not yet acknowledged. It may since have been deleted.

@@ -47,7 +47,8 @@ std::size_t Answerer::receive(LinkId link, std::string_view bytes, Instant now) 
 void Answerer::answer(Replica& replica, const Request& request, std::string_view input, Instant now) {
   const Instant began = os::now();
   const bool busy =
-      began > now + kTimePerDelivery || replica.held_bytes + links_.unsent(replica.link) > kMaxOwedBytes;
+      began > now + kTimePerDelivery || replica.held_bytes + links_.unsent(replica.link) >
+                                            std::min(kMaxOwedBytes, executor_.options().room_for_request / 2);
   stand_in_.map_fetched_at = now;  // The replica knows its client, but may hear of a loss later.
   stand_in_.protocol = request.resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2;
   Next next = busy || request.users != copy_.users()      ? Next::kWait

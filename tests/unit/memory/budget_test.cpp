@@ -34,7 +34,7 @@ class BudgetTest : public ::testing::Test, public Meter {
   void read_anew() { ASSERT_TRUE(budget.tick(now += 1s)); }
 
   Reading read(std::size_t descriptors) override {
-    looked_at += descriptors;
+    looked_at += std::min<std::size_t>(descriptors, 60000);
     Reading reading{.process = (other + freed + cache.held + work.held + buffers) * kMega,
                     .unseen = unseen * kMega};
     for (const auto& [socket, held] : sockets) reading.in_sockets += held * kMega;
@@ -119,6 +119,10 @@ TEST_F(BudgetTest, LooksAtManySocketsOnlyWhenTheyCouldFillTheRoom) {
   EXPECT_LE(looks_in_ten_seconds(), 10000U);
   other = 800;
   EXPECT_GT(looks_in_ten_seconds(), 1'000'000U);
+  looked_at = 0;
+  unseen += 20;
+  budget.tick(now += 20ms);
+  EXPECT_GE(looked_at, 60000U);
 }
 
 TEST_F(BudgetTest, ClosesStrangersAndThenThoseWhoHoldTheMostWithTheirSockets) {
