@@ -91,7 +91,7 @@ class Shard:
 
     def connect(self, address: str) -> Connection:
         host, port = address.rsplit(":", 1)
-        return Connection(host, int(port), 60, tls=self.tls)
+        return Connection(host, int(port), 60, os.environ.get("QUORATE_PASSWORD"), self.tls)
 
     def ask(self, address: str, *command: object) -> Any:
         with self.connect(address) as connection:
