@@ -66,6 +66,7 @@ def strain(shard: Shard, name: str, argument: str, clients: int) -> None:
 def run(shard: Shard, folder: Path, options: argparse.Namespace) -> int:
     """A light load checks its answers throughout, and the copies must end up identical."""
     over = False
+    shard.leave_a_little_room()
     with contextlib.closing(Bench(shard.addresses, folder, shard.env, rate=500, duration=86400)) as load:
         load.wait_running()
         for step in options.strains:
