@@ -14,6 +14,7 @@
 namespace quorate::keyspace {
 
 inline constinit thread_local std::size_t allocated_bytes = 0;
+inline constinit thread_local std::size_t bytes_ever_pinned = 0;  // By PinnedAllocator.
 
 // What is handed out for `size` bytes: one of the heap's blocks, or else one of jemalloc's, which has four
 // sizes to each doubling.
@@ -80,6 +81,7 @@ struct PinnedAllocator {
 
   T* allocate(std::size_t count) {
     allocated_bytes += size_class(count * sizeof(T));
+    bytes_ever_pinned += size_class(count * sizeof(T));
     return std::allocator<T>().allocate(count);
   }
   void deallocate(T* memory, std::size_t count) {

@@ -184,7 +184,8 @@ void Store::discard(Object& object) {
 }
 
 void Store::free_in_pace() {
-  const std::size_t grown = heap.used_bytes() - std::min(heap_when_freed_, heap.used_bytes());
+  const std::size_t grown = heap.used_bytes() - std::min(heap_when_freed_, heap.used_bytes()) +
+                            bytes_ever_pinned - std::exchange(pinned_when_freed_, bytes_ever_pinned);
   const std::size_t before = allocated_bytes;
   while (allocated_bytes + grown > before && free_step(kFreeAtOnce)) continue;
   heap_when_freed_ = heap.used_bytes();

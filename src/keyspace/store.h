@@ -117,6 +117,7 @@ class Store {
   std::deque<std::unique_ptr<Object>> dead_objects_;
   std::deque<ItemTable> dead_tables_;
   std::size_t heap_when_freed_ = heap.used_bytes();
+  std::size_t pinned_when_freed_ = bytes_ever_pinned;
   std::vector<Observer*> observers_;
   Undo* undo_ = nullptr;
   sessions::SessionTable sessions_;
