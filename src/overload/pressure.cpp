@@ -21,22 +21,24 @@ constexpr Duration kHiddenAfter = 400ms;
 constexpr Duration kLongestWaitInDoubt = 2s;
 constexpr std::uint64_t kStreamBlock = 4096;
 
-// A guess that needs no parsing. A stream may be cut after any line, and its blocks may fit its requests.
-bool ends_with_request(std::string_view input, std::uint64_t added) {
+}  // namespace
+
+// A stream may be cut after any line.
+bool ends_with_request(std::string_view input) {
   constexpr std::size_t kLongestHeader = 14;
-  if (!input.ends_with("\r\n") || added % kStreamBlock == 0) return false;
+  if (!input.ends_with("\r\n")) return false;
   input = input.substr(input.size() - std::min(input.size(), kLongestHeader));
   const std::size_t mark = input.find_last_not_of("0123456789", input.size() - 3);
   return mark == std::string_view::npos || (input[mark] != '$' && input[mark] != '*');
 }
 
-}  // namespace
-
 void Pressure::note_input(const Input& input, Instant now) {
   if (now > heard_at_ + kForgetPushesAfter) longest_backlog_ = pushes_ = 0;
   if (cut_ && now >= heard_at_ + kPause) pushes_ = std::max(pushes_ - 2, -kMostPushes);
   heard_at_ = now;
-  cut_ = !ends_with_request(input.unread, input.received - std::exchange(received_, input.received));
+  const std::uint64_t added = input.received - std::exchange(received_, input.received);
+  cut_ = added % kStreamBlock == 0 ||
+         !ends_with_request(input.unread);  // A stream's blocks may fit its requests.
   backlog_ = input.unread.size() + input.under_way;
   const bool grew = !cut_ && backlog_ > std::exchange(longest_backlog_, std::max(longest_backlog_, backlog_));
   if (grew) grew_at_ = now;
@@ -53,7 +55,7 @@ void Pressure::note_input(const Input& input, Instant now) {
   judge();
 }
 
-void Pressure::note_repeated_question() {
+void Pressure::note_repeated_read() {
   is_asked_again_ = true;
   judge();
 }

@@ -18,6 +18,9 @@ namespace quorate::overload {
 // With this much of a client's input waiting, its socket is left unread.
 inline constexpr std::size_t kReadAhead = 1 << 20;
 
+// A guess that needs no parsing.
+bool ends_with_request(std::string_view input);
+
 class Pressure {
  public:
   struct Input {
@@ -37,14 +40,14 @@ class Pressure {
   // Its requests come again because they have timed out.
   void note_timeout() { flood_until_ = kNever; }
   // What it waits for has been asked again, by whichever connection and for whatever reason.
-  void note_repeated_question();
+  void note_repeated_read();
 
   // It has lately pushed. Nothing is lost if it is made to wait longer, to see whether it goes on.
   bool is_suspect(Instant now) const;
   // The finding lapses only at a turn, since a client that is not read can give no new sign.
   bool is_flood() const { return served_at_ < flood_until_; }
-  // Whole requests have just made its backlog longer than ever, perhaps in answer to its last turn.
-  bool has_grown_at(Instant now) const { return grew_at_ == now; }
+  // When whole requests last made its backlog longer than ever, perhaps in answer to a turn.
+  Instant grew_at() const { return grew_at_; }
   // It has long had more to send than is read, so nothing shows what kind of client it is.
   bool is_hidden(Instant now) const;
   bool overflows() const { return overflows_since_ != kNever; }

@@ -10,17 +10,19 @@
 namespace quorate::overload {
 namespace {
 
+constexpr commands::Flags kChanges = commands::kWrite | commands::kPublishes;
 constexpr Duration kShortestTimeout = kShedAfter;
 constexpr Duration kLongestTimeout = 6s;
 constexpr Duration kSampleEvery = 20ms;
-constexpr int kSamplesAtOnce = 16;
+constexpr int kRequestsPerScan = 32;  // A client that sends more at once has twins enough among these.
+constexpr int kSamplesAtOnce = 32;
 constexpr std::size_t kManySamples = 2048;  // With each so many, they are taken less often.
 constexpr std::size_t kMostSamples = 32768;
 constexpr Duration kSweepEvery = 50ms;
 // By chance, so many twins in a row agree less than once in a million times.
 constexpr int kTwinsOfTimeout = 12;
-constexpr int kSamplesForEachQuestion =
-    8;  // With fewer questions, it may be a load that checks its progress.
+constexpr int kCyclesRemembered = 3;
+constexpr std::size_t kSharedReadsOfWriter = 3;
 
 std::uint64_t fingerprint_of(std::string_view bytes, std::uint64_t seed) {
   return absl::HashOf(seed, absl::string_view(bytes.data(), bytes.size()));
@@ -43,41 +45,47 @@ void Resends::scan(InputClaim& claim, std::string_view user, std::string_view un
   if (claim.kind == Claim::Kind::kGateway) return;
   if (!pushed_.empty() && now >= next_sweep_) sweep(now);
   const bool is_judged = claim.pressure.is_flood();
-  const bool pushed = !is_judged && claim.is_heavy() && claim.pressure.has_grown_at(now) &&
-                      (now >= claim.since + kSetAsideAfter || unread.size() > kReadAhead / 4);
+  const bool is_last_look =
+      unread.size() > kReadAhead && claim.is_waiting() && claim.pressure.is_suspect(now);
+  const bool pushed =
+      !is_judged && claim.is_heavy() &&
+      (is_last_look || (claim.pressure.grew_at() == now && now >= claim.since + kSetAsideAfter));
   if (!pushed && pushed_.empty()) return;
   Cursor& cursor = claim.cursor;
-  // One that has only just fallen behind may soon be read no further.
-  if (pushed && now - 1s > std::exchange(cursor.pushed_at_, now)) cursor.next_sample_at_ = Instant::min();
+  // It is read no further, so it gives no more samples.
+  if (pushed && is_last_look && now - 1s > std::exchange(cursor.overflowed_at_, now))
+    cursor.next_sample_at_ = Instant::min();
   cursor.next_sample_at_ = std::max(cursor.next_sample_at_, now - kSampleEvery * (kSamplesAtOnce - 1));
+  if (!cursor.sender_) cursor.sender_ = std::make_shared<Sender>(Sender{claim});
   const std::uint64_t hash_of_user = fingerprint_of(user, 0);
+  int left = kRequestsPerScan;
   for (unread.remove_prefix(std::min(cursor.scanned_, unread.size()));
-       !unread.empty() &&
+       !unread.empty() && left-- > 0 &&
        cursor.parser_.parse(unread, {}, request_) == resp::RequestParser::Status::kComplete;
        unread.remove_prefix(request_.size)) {
     cursor.scanned_ += request_.size;
+    const commands::Command* const command = request_.args.empty() ? nullptr : table_.find(request_.args);
+    if (command == nullptr || !command->has(commands::kRead | kChanges)) continue;
+    if (command->has(kChanges)) cursor.sender_->writes_until = now + kLongestTimeout;
+    const bool is_read = !command->has(kChanges);
     const std::uint64_t fingerprint = fingerprint_of(unread.substr(0, request_.size), hash_of_user);
-    if (const auto found = sightings_.find(fingerprint); found != sightings_.end())
+    if (const auto found = sightings_.find(fingerprint); found != sightings_.end()) {
+      found->second.last_from = &claim;
       note_twin(found->second, hash_of_user, now);
+    }
     if (!is_judged && now >= cursor.next_sample_at_ && size() < kMostSamples)
-      sample(claim, fingerprint, pushed, now);
+      sample(claim, fingerprint, is_read, pushed, now);
   }
+  if (left < 0 && ends_with_request(unread)) cursor.scanned_ += unread.size();
 }
 
-void Resends::sample(InputClaim& claim, std::uint64_t fingerprint, bool pushed, Instant now) {
-  using namespace commands;  // NOLINT(google-build-using-namespace)
-  const Command* const command = request_.args.empty() ? nullptr : table_.find(request_.args);
-  if (command == nullptr || !command->has(kRead | kWrite | kPublishes)) return;
-  const bool is_question = !command->has(kWrite | kPublishes) || command->keys.inner_at != 0;
+void Resends::sample(InputClaim& claim, std::uint64_t fingerprint, bool is_read, bool pushed, Instant now) {
   Cursor& cursor = claim.cursor;
   cursor.next_sample_at_ += kSampleEvery * static_cast<int>(1 + size() / kManySamples);
-  if (!cursor.sender_) cursor.sender_ = std::make_shared<Sender>(Sender{claim});
-  ++cursor.sender_->samples;
-  cursor.sender_->questions += is_question ? 1 : 0;
   const auto sample = std::make_shared<Sample>(
-      Sample{cursor.sender_, fingerprint, cursor.consumed_ + cursor.scanned_, now, is_question});
+      Sample{cursor.sender_, fingerprint, cursor.consumed_ + cursor.scanned_, now, is_read});
   cursor.unserved_.push_back(sample);
-  sightings_.try_emplace(fingerprint, Sighting{sample, now});
+  sightings_.try_emplace(fingerprint, Sighting{sample, now, &claim});
   if (pushed) pushed_.push_back(sample);
 }
 
@@ -90,19 +98,33 @@ void Resends::note_twin(Sighting& sighting, std::uint64_t user, Instant now) {
   const Sample& sample = *sighting.first;
   const std::shared_ptr<Sender> sender = sample.sender.lock();
   if (!sender || sender->claim.pressure.is_flood()) return;
-  if (!sighting.is_common && sample.served_at < sample.came_at + lag / 2)
-    sender->cycles_until = now + kLongestTimeout;
-  Run& own = sender->runs[sample.is_question ? 1 : 0];
-  Run& users = runs_[user][sample.is_question ? 1 : 0];
-  if (sighting.is_common || now < sender->cycles_until) return void(own = users = {});
-  // A sender that has had no answers cannot show that it cycles, but the user's others can.
-  if (const bool agrees = users.add(lag); own.add(lag) && agrees) sender->claim.pressure.note_timeout();
+  Run& own = sender->runs[sample.is_read ? 1 : 0];
+  Run& users = runs_[user][sample.is_read ? 1 : 0];
+  if (!sighting.is_common && sample.served_at < sample.came_at + lag / 2) {
+    own.cycles_until = std::max(own.cycles_until, now + kCyclesRemembered * lag);
+    // A sender that has had no answers cannot show that it cycles, but the user's others can.
+    if (sender->claim.is_heavy()) users.cycles_until = std::max(users.cycles_until, own.cycles_until);
+  }
+  if (sighting.is_common || now < own.cycles_until) return void(own.count = users.count = 0);
+  if (const bool agrees = users.add(lag); own.add(lag) && agrees && now >= users.cycles_until)
+    sender->claim.pressure.note_timeout();
 }
 
 bool Resends::Run::add(Duration lag) {
-  *this = {std::min(shortest, lag), std::max(longest, lag), count + 1};
-  if (longest > shortest * 3 / 2) *this = {lag, lag, 1};
-  return count >= kTwinsOfTimeout;
+  shortest = std::min(shortest, lag);
+  longest = std::max(longest, lag);
+  if (count == 0 || longest > shortest * 3 / 2) shortest = longest = lag, count = 0;
+  return ++count >= kTwinsOfTimeout;
+}
+
+// A load may check its progress with the same read again and again. So a client that writes must be one of
+// several that ask for the same few things.
+void Resends::judge_read(const Sample& sample, Sender& sender, Instant now) const {
+  const Sighting& sighting = sightings_.at(sample.fingerprint);
+  if (sighting.last_at < sample.came_at + kShortestTimeout) return;
+  if (sighting.last_from != &sender.claim) sender.shared_reads.insert(sample.fingerprint);
+  if (now >= sender.writes_until || sender.shared_reads.size() >= kSharedReadsOfWriter)
+    sender.claim.pressure.note_repeated_read();
 }
 
 void Resends::sweep(Instant now) {
@@ -110,11 +132,10 @@ void Resends::sweep(Instant now) {
   std::erase_if(pushed_, [&](const std::shared_ptr<Sample>& sample) {
     const std::shared_ptr<Sender> sender = sample->sender.lock();
     if (!sender || sample->served_at != kNever || now > sample->came_at + kLongestTimeout) return true;
-    if (sample->is_question && sender->questions * kSamplesForEachQuestion >= sender->samples &&
-        sightings_.at(sample->fingerprint).last_at >= sample->came_at + kShortestTimeout)
-      sender->claim.pressure.note_repeated_question();
+    if (sample->is_read) judge_read(*sample, *sender, now);
     return sender->claim.pressure.is_flood();
   });
+  for (const std::shared_ptr<Sample>& sample : pushed_) sample->sender.lock()->shared_reads.clear();
   if (pushed_.empty()) sightings_.clear(), runs_.clear();
   absl::erase_if(sightings_, [&](const auto& entry) { return now > entry.second.last_at + kLongestTimeout; });
 }

@@ -1,12 +1,13 @@
 // Finds the clients that have given up on requests which still wait: they ask for the same again. No pace or
 // shape of input tells a flood from a bulk load, but a load does not do that.
 //
-// It remembers a few of each connection's requests, and looks for their *twins* in all input of the same
+// It remembers a few of each connection's requests, and looks for their *twins* in the input of the same
 // user. It looks only while some client that is behind goes on sending. docs/dev/design-overload.md has the
 // rules.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <list>
@@ -30,21 +31,21 @@ class Resends {
     Duration shortest{};
     Duration longest{};
     std::int64_t count = 0;
+    Instant cycles_until = Instant::min();  // Requests that were answered have come again too.
   };
-  using Runs = std::array<Run, 2>;  // By Sample::is_question, since hot reads would hide the writes' run.
+  using Runs = std::array<Run, 2>;  // By Sample::is_read, since hot reads would hide the writes' run.
   struct Sender {
     InputClaim& claim;
     Runs runs{};
-    Instant cycles_until = Instant::min();  // It also repeats requests that have been answered.
-    std::int64_t samples = 0;
-    std::int64_t questions = 0;  // Among those.
+    Instant writes_until = Instant::min();
+    absl::flat_hash_set<std::uint64_t> shared_reads;  // Those that wait, and that others have asked since.
   };
   struct Sample {
     std::weak_ptr<Sender> sender;
     std::uint64_t fingerprint;  // A hash of the user and the request.
     std::uint64_t end;          // In its sender's input.
     Instant came_at;
-    bool is_question;  // It is a read or a ONCE, so a load has no reason to send it twice.
+    bool is_read;
     Instant served_at = kNever;
   };
 
@@ -61,7 +62,7 @@ class Resends {
     std::size_t scanned_ = 0;  // Beyond that.
     resp::RequestParser parser_;
     Instant next_sample_at_ = Instant::min();
-    Instant pushed_at_ = Instant::min();
+    Instant overflowed_at_ = Instant::min();
     std::shared_ptr<Sender> sender_;
     std::list<std::weak_ptr<Sample>> unserved_;
   };
@@ -75,12 +76,14 @@ class Resends {
   struct Sighting {
     std::shared_ptr<Sample> first;
     Instant last_at;
-    bool is_common = false;  // It has come again sooner than any client gives up.
+    const InputClaim* last_from;  // It is only compared.
+    bool is_common = false;       // It has come again sooner than any client gives up.
   };
 
   std::size_t size() const { return sightings_.size() + pushed_.size(); }
-  void sample(InputClaim& claim, std::uint64_t fingerprint, bool pushed, Instant now);
+  void sample(InputClaim& claim, std::uint64_t fingerprint, bool is_read, bool pushed, Instant now);
   void note_twin(Sighting& sighting, std::uint64_t user, Instant now);
+  void judge_read(const Sample& sample, Sender& sender, Instant now) const;
   void sweep(Instant now);
 
   const commands::Table& table_;

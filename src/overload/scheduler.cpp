@@ -23,6 +23,7 @@ constexpr int kTimeForEachOfOvertaking = 3;
 constexpr Duration kLongestOvertaking = 10ms;
 constexpr int kClockRate = 4096;  // So that a short turn among many clients still moves UserQueue::clock.
 constexpr Duration kTendEvery = 10ms;
+constexpr Duration kTimeToSendBatch = 20ms;
 constexpr std::int64_t kHangUpsOfPool = 4;
 // So many are more likely a flood than bulk loads. Served one after another, they catch up and show which.
 constexpr std::size_t kCrowdOfHidden = 12;
@@ -101,7 +102,8 @@ bool Scheduler::belongs_aside(const Claim& claim, const UserQueue& user, Instant
   if (claim.heavy_ && claim.pressure_.is_suspect(now)) return true;
   if (claim.heavy_ && hidden_ >= kCrowdOfHidden && claim.pressure_.is_hidden(now)) return true;
   return user.gave_up >= kHangUpsOfPool && claim.turn >= kShortTurn &&
-         waited > user.patience / 2 * user.turns / (user.turns + user.gave_up);
+         claim.pressure_.grew_at() < claim.since + kTimeToSendBatch &&
+         waited > user.patience / 8 * user.turns / (user.turns + user.gave_up);
 }
 
 Claim* Scheduler::choose_among(UserQueue& user, Instant now) {
@@ -110,7 +112,7 @@ Claim* Scheduler::choose_among(UserQueue& user, Instant now) {
   while (!user.line.empty() && belongs_aside(*user.line.front(), user, now)) move(*user.line.front(), true);
   const auto first_of = [&](auto&& claims) -> Claim* {
     for (Claim* const claim : claims) {
-      if (!writes_held_ || !claim->writes) return claim;
+      if (!(claim->writes ? writes_held_ : reads_held_)) return claim;
     }
     return nullptr;
   };
@@ -139,7 +141,7 @@ Claim& Scheduler::next(Instant now) {
   }
   QUORATE_CHECK(chosen != nullptr);
   serving_ = chosen->user_;
-  if (!writes_held_) least_used_ = serving_->used;
+  if (!writes_held_ && !reads_held_) least_used_ = serving_->used;
   if (chosen->lane_ == &serving_->aside) chosen->heavy_at_ = now;
   leave(*chosen);
   return *chosen;
@@ -196,11 +198,11 @@ void Scheduler::excuse(Instant now) {
   excused_backlog_ = 0;
 }
 
-void Scheduler::judge_excuse(std::size_t backlog, Instant now) {
+void Scheduler::judge_excuse(std::size_t backlog, bool is_late, Instant now) {
   if (now >= excused_until_) return;
   if (now + kExcusedWhileShrinking < excused_until_) {
     excused_backlog_ = backlog;
-  } else if (backlog < excused_backlog_ - excused_backlog_ / 32) {
+  } else if (backlog < excused_backlog_ - excused_backlog_ / 32 && is_late) {
     excused_backlog_ = backlog;
     excused_until_ = now + kExcusedWhileShrinking;
   }
@@ -213,6 +215,7 @@ void Scheduler::tend(Instant now) {
   if (halvings > 0) halved_at_ = now;
   std::size_t hidden = 0;
   std::size_t backlog = 0;
+  bool is_late = false;
   for (auto& [key, user] : users_) {
     user.turns >>= halvings;
     user.gave_up >>= halvings;
@@ -221,12 +224,13 @@ void Scheduler::tend(Instant now) {
     }
   }
   for_each_claim([&](const Claim& claim) {
+    is_late |= now >= claim.since + kSetAsideAfter;
     backlog += claim.pressure_.backlog();
-    hidden += claim.pressure_.is_hidden(now) ? 1 : 0;
+    hidden += claim.pressure_.overflows() ? 1 : 0;
   });
   std::erase_if(users_, [](const auto& entry) { return entry.second.empty() && entry.second.turns == 0; });
   hidden_ = hidden;
-  judge_excuse(backlog, now);
+  judge_excuse(backlog, is_late, now);
 }
 
 }  // namespace quorate::overload

@@ -45,7 +45,8 @@ class Claim {
   bool is_heavy() const { return heavy_; }
   // It waits because of its own backlog.
   bool is_behind() const { return unfinished && heavy_; }
-  void forget_charges() { spent_ = 0us; }  // They were only guesses, and must not make it heavy.
+  // They were only guesses, and must not make it heavy or its turns long.
+  void forget_charges(Duration former_turn) { spent_ = 0us, turn = former_turn; }
   void note_heavy(Instant now) { heavy_ = true, heavy_at_ = now; }
 
   Kind kind = Kind::kClient;
@@ -98,7 +99,8 @@ class Scheduler {
   Instant oldest_request() const;  // Of the clients whose input has all been read.
   // While writes are held, those who would write keep their places, and the others go past them.
   void hold_writes(bool held) { writes_held_ = held; }
-  bool has_next() const { return waiting_ > (writes_held_ ? writers_ : 0); }
+  void hold_reads(bool held) { reads_held_ = held; }
+  bool has_next() const { return (!writes_held_ && writers_ > 0) || (!reads_held_ && waiting_ > writers_); }
 
   // A claim must leave before it is destroyed.
   void join(Claim& claim, std::string_view user, Instant now);
@@ -131,12 +133,13 @@ class Scheduler {
   static void put(Claim& claim, UserQueue& user, bool aside);
   static void take_out(Claim& claim);
   static void move(Claim& claim, bool aside);
-  void judge_excuse(std::size_t backlog, Instant now);
+  void judge_excuse(std::size_t backlog, bool is_late, Instant now);
 
   std::map<std::string, UserQueue, std::less<>> users_;
   std::size_t waiting_ = 0;
   std::size_t writers_ = 0;
   bool writes_held_ = false;
+  bool reads_held_ = false;
   Duration least_used_{};
   UserQueue* serving_ = nullptr;
   Instant next_tending_ = Instant::min();

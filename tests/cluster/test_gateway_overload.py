@@ -1,6 +1,7 @@
 """An overloaded shard slows the clients of its gateways, and fails none of their requests."""
 
 import contextlib
+import socket
 
 import pytest
 from harness import wait_until
@@ -20,7 +21,11 @@ def test_a_queue_that_outlasts_every_limit_only_delays_its_requests(make_cluster
         # The shard is spared a request whose client leaves while it waits.
         with gateways[0].connect() as impatient:
             impatient.send(("INCR", "abandoned"))
+        loader = stack.enter_context(gateways[0].connect(90))  # It closes its end too, but still reads.
+        loader.send(*[("INCR", "loaded")] * 3)
+        loader.socket.shutdown(socket.SHUT_WR)
         assert gateways[0].call("INCR", "late") == 1
+        assert [loader.read() for _ in range(3)] == [1, 2, 3]
         for client in clients:
             assert [client.read() for _ in range(43)] == [*range(1, 43), "42"]
     assert cluster.call("GET", "abandoned") is None and gateways[0].metric("requests_abandoned_total") == 1

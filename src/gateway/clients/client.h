@@ -76,6 +76,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
 
     Client& client;
     overload::Scheduler* queue = nullptr;  // While it waits.
+    std::size_t next_request_bytes = 0;    // At most, while it waits for a shard.
     // Of the stretch of input that is being refused. With no shard, the gateway itself is overloaded.
     SlotSet refused_slots;
     ShardIndex refused_shard = kNoShard;

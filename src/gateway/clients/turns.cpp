@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::chrono::nanoseconds kTimeToRefuse = 200ns;
 constexpr std::size_t kTooLittleToQueue = 1 << 10;
+constexpr std::size_t kLongestArrayHeader = 10;
 constexpr Duration kCostOfLightRequest = 100us;
 constexpr Duration kExemptFor = 2s;  // It outlasts a change of links.
 // A connection's replies leave in order. So one that uses other shards too waits no longer for a flooded one.
@@ -58,19 +59,18 @@ bool Turns::examine(Call& call) {
   Load* const load =
       Loads::find(client.profile, slot == kNoSlot ? parts_.map.home() : parts_.map.owner(slot));
   if (load == nullptr) return true;
-  const bool its_turn =
-      in_turn_of_ != nullptr && in_turn_of_ != &thread_ && (spent_at_shards_ == 0ns || !load->is_overfull());
   const bool writes = !call.command.has(commands::kRead) || slot == kNoSlot;
+  const bool its_turn = in_turn_of_ != nullptr && in_turn_of_ != &thread_ &&
+                        (spent_at_shards_ == 0ns || !load->is_overfull(writes, call.now));
   const bool is_light = client.requests() == 0 && client.cost && client.cost->mean() < kCostOfLightRequest;
-  const bool may_go =
-      its_turn || is_light ||
-      (load->queue.empty() && (writes ? load->has_room(call.now) : load->has_room_for_reads(call.now)));
+  const bool may_go = its_turn || is_light || (load->queue.empty() && load->has_room(writes, call.now));
   if (may_go && spent_at_shards_ < load->queue.time_per_turn()) {
     spent_at_shards_ += client.cost ? client.cost->mean() : overload::kTimePerTurn;
     return true;
   }
   wait_in(load->queue, client);
   client.claim->writes = writes;
+  client.claim->next_request_bytes = call.encoded.size() + kLongestArrayHeader;
   call.put_off = true;
   return false;
 }
@@ -177,14 +177,14 @@ bool Turns::consents_to_shedding(Client& client, ShardIndex shard, std::size_t r
   return true;
 }
 
-// A client that leaves a shard which is far behind has given up, even if it is the only one. A loader
-// may close its end behind its batch and still read.
+// A client that leaves a lone request at a shard which is far behind has given up, even if no other has. A
+// loader may close its end behind its batch and still read.
 void Turns::note_hang_up(Client& client, std::size_t bytes_left, Instant now) {
   if (client.wait != Client::Wait::kTurn) return;
   Client::Claim& claim = *client.claim;
   const auto is_far_behind = [&](const Load& load) {
     return &load.queue == claim.queue && !claim.unfinished && claim.kind == overload::Claim::Kind::kClient &&
-           bytes_left <= kTooLittleToQueue && load.is_far_behind(now);
+           bytes_left <= claim.next_request_bytes && load.is_far_behind(now);
   };
   if (!claim.queue->note_hang_up(claim, now) && std::ranges::none_of(loads_.all(), is_far_behind)) return;
   leave(client);
@@ -200,7 +200,7 @@ void Turns::serve_next(overload::Scheduler& queue, const Load* load, Instant now
   Client& client = claim.client;
   if (client.wait != Client::Wait::kTurn) return;
   const bool sheds = load == nullptr ? !client.is_being_shed() && queue.must_shed(claim, now)
-                                     : !load->over && queue.must_shed(claim, load->heard_at);
+                                     : load->is_answering(now) && queue.must_shed(claim, load->heard_at);
   if (sheds) shed(client, load == nullptr ? kNoShard : load->shard, now);
   claim.begin_turn(client.position, now);
   spent_ = spent_at_shards_ = 0ns;
@@ -208,8 +208,9 @@ void Turns::serve_next(overload::Scheduler& queue, const Load* load, Instant now
   in_turn_of_ = &queue;
   client.clients.go_on(client);
   in_turn_of_ = nullptr;
+  const Duration expected = claim.turn;
   queue.charge(claim, std::chrono::round<Duration>(load == nullptr ? spent_ : spent_at_shards_));
-  if (load != nullptr && !client.cost) claim.forget_charges();
+  if (load != nullptr && !client.cost) claim.forget_charges(expected);
   if (waits_in_ != nullptr && !client.closed) join(*waits_in_, client, now);
 }
 
@@ -217,6 +218,7 @@ void Turns::serve_next(overload::Scheduler& queue, const Load* load, Instant now
 void Turns::sweep(Load& load, Instant now) {
   load.queue.tend(now);
   load.next_sweep = now + kPatienceOfSpreadClient / 4 + Duration(load.queue.size());
+  if (!load.is_answering(now)) return;
   for (overload::Claim* const overdue : load.queue.take_overdue(load.heard_at)) {
     Client& client = static_cast<Client::Claim*>(overdue)->client;
     if (client.wait != Client::Wait::kTurn) continue;
@@ -239,10 +241,10 @@ Instant Turns::serve(Instant now) {
   for (spent_in_round_ = 0ns; spent_in_round_ < round && std::exchange(served, false);) {
     bool any_waits = false;
     for (Load& load : loads_.all()) {
-      load.queue.hold_writes(!load.has_room(now));
-      if (load.queue.has_next() && load.has_room_for_reads(now))
-        serve_next(load.queue, &load, now), served = true;
-      any_waits |= !load.queue.empty();
+      load.queue.hold_writes(!load.has_room(true, now));
+      load.queue.hold_reads(!load.has_room(false, now));
+      if (load.queue.has_next()) serve_next(load.queue, &load, now), served = true;
+      any_waits |= !load.queue.are_all_aside();
     }
     const bool serves_aside =
         !any_waits || (was_idle && spent_in_round_ == 0ns) || now >= next_turn_of_aside_;

@@ -71,11 +71,7 @@ class DataLink final : public Link {
 struct NodeLinks {
   bool has_long_queue() const;
   bool uses_bypass(Instant now) const;
-  // These two cover both shared links.
-  std::size_t shared_requests() const {
-    return (shared != nullptr ? shared->in_flight.size() : 0) +
-           (bypass != nullptr ? bypass->in_flight.size() : 0);
-  }
+  // It covers both shared links.
   Instant heard_at() const {
     if (bypass == nullptr || !bypass->greeted) return shared->heard_at();
     const auto [early, late] = std::minmax(

@@ -11,13 +11,24 @@ constexpr Duration kReportSheddingEvery = 250ms;
 constexpr std::size_t kCongestedLink = 2 << 20;  // More than one round adds.
 constexpr Duration kCheapestRequest = 2us;
 
+const DataLink* carrier_of(const NodeLinks& links, bool writes, Instant now) {
+  return !writes && links.uses_bypass(now) ? links.bypass : links.shared;
+}
+
 }  // namespace
 
-bool Load::holds_requests_back(Instant now) const {
-  const DataLink* const link = links.shared;
-  return now < refused_at + kRetryEvery ||
-         (link != nullptr && !link->in_flight.empty() &&
-          now > link->in_flight.front()->last_send.at + kLongestQueue && link->is_served(now));
+// The window does not count requests that the forwarder keeps off the link, so none is accepted meanwhile.
+bool Load::has_room(bool writes, Instant now) const {
+  const DataLink* const link = over ? nullptr : carrier_of(links, writes, now);
+  if (link == nullptr) return true;
+  const bool is_backlogged = !link->in_flight.empty() && link->is_served(now) &&
+                             now > link->in_flight.front()->last_send.at + kLongestQueue;
+  return window.has_room(link->in_flight.size()) && !is_backlogged && now >= refused_at + kRetryEvery;
+}
+
+bool Load::is_overfull(bool writes, Instant now) const {
+  const DataLink* const link = over ? nullptr : carrier_of(links, writes, now);
+  return link != nullptr && window.is_overfull(link->in_flight.size());
 }
 
 bool Load::is_far_behind(Instant now) const {
@@ -48,7 +59,7 @@ Load& Loads::limit(DataLink& link, Instant now) {
   Load*& load = profile.loads[link.shard];
   if (load == nullptr) {
     QUORATE_PROBE("a gateway limits what it sends to a shard");
-    load = &loads_.emplace_back(profile, link.shard, link.links);
+    load = &loads_.emplace_back(link);
   }
   load->needed_at = now;
   return *load;
@@ -62,8 +73,9 @@ void Loads::note_reply(DataLink& link, const Request& request, std::size_t reply
   cost->add(kCheapestRequest + overload::time_to_move(request.command().size() + reply_bytes));
   if (link.last_cost != cost) link.last_cost = cost;
   if (link.unsent_bytes() > kCongestedLink) {
-    load->window.narrow(link.links.shared_requests());
-  } else if (!load->queue.empty() && request.last_send.at <= load->needed_at && !load->is_overfull()) {
+    load->window.narrow(link.in_flight.size());
+  } else if (!load->queue.empty() && request.last_send.at <= load->needed_at &&
+             !load->window.is_overfull(link.in_flight.size())) {
     load->window.widen();
   }
 }
@@ -80,7 +92,7 @@ void Loads::turn(Instant now) {
       end(load);
       continue;
     }
-    if (!load.queue.empty() && !load.has_room(now)) load.needed_at = now;
+    if (!load.queue.empty() && !(load.has_room(true, now) && load.has_room(false, now))) load.needed_at = now;
     load.heard_at = std::max(load.links.heard_at(), dialler_.said_busy_at(link->node()));
     if (QUORATE_BROKEN("shed_in_silence")) load.heard_at = now;
     if (std::exchange(load.excused_at, last_excuse_) != last_excuse_ && !QUORATE_BROKEN("shed_backlog"))

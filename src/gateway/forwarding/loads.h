@@ -13,20 +13,14 @@ namespace quorate::gateway {
 
 // One profile's load on one shard.
 struct Load {
-  Load(Profile& profile, ShardIndex shard, const NodeLinks& links)
-      : profile(profile), links(links), shard(shard), window(links.shared_requests()) {}
+  explicit Load(DataLink& link)
+      : profile(link.profile()), links(link.links), shard(link.shard), window(link.in_flight.size()) {}
 
-  bool has_room(Instant now) const {
-    return over || (window.has_room(links.shared_requests()) && !holds_requests_back(now));
-  }
-  bool is_overfull() const { return window.is_overfull(links.shared_requests()); }
-
-  // Reads need not wait for writes that the node holds up.
-  bool has_room_for_reads(Instant now) const {
-    return has_room(now) || (links.uses_bypass(now) && window.has_room(links.bypass->in_flight.size()));
-  }
-  // The forwarder keeps accepted requests off the link, where the window does not count them.
-  bool holds_requests_back(Instant now) const;
+  // While reads have a link of their own, each link has a whole window. So neither kind holds up the other.
+  bool has_room(bool writes, Instant now) const;
+  bool is_overfull(bool writes, Instant now) const;
+  // A stretch takes in a client's newest requests too, so none begins while the node may have failed.
+  bool is_answering(Instant now) const { return !over && now < heard_at + overload::kShedAfter / 2; }
   bool is_far_behind(Instant now) const;
 
   // These two may be gone once it is over.

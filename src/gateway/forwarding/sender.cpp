@@ -251,7 +251,7 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   const bool cancels = request.session && !origin.order.cancels.empty() && !QUORATE_BROKEN("N7_fence");
   const std::size_t named = cancels ? origin.order.cancels.due_before(command.slot, shard, map_).size() : 0;
   request.attempt = Sent{&link, static_cast<std::uint32_t>(named), named > 0 || has_expectation(request),
-                         static_cast<std::uint32_t>(link.links.shared_requests())};
+                         static_cast<std::uint32_t>(link.in_flight.size())};
   if (command.route != Command::kNoRoute) {
     const std::uint64_t publisher = (std::hash<std::string>()(parts_.dialler.gateway_id) + 2 * origin.id) | 1;
     origin.order.take_turn(command.ticket, link.number(), publisher);

@@ -14,7 +14,7 @@ struct Unserved {
   Unserved() {
     pressure.note_served(now);
     pressure.note_caught_up(now);
-    pressure.note_repeated_question();
+    pressure.note_repeated_read();
   }
   void send(std::string_view bytes, Duration after) {
     pressure.note_input({input += bytes, received += bytes.size()}, now += after);

@@ -26,6 +26,7 @@ struct Habit {
   // Unless it is 0, all clients with this habit share so many keys, which they take at random or in a cycle.
   std::uint64_t keys = 0;
   bool cycles = false;
+  std::string_view check;  // It follows each request, and takes no time.
 };
 
 struct ModelRequest {
@@ -91,7 +92,7 @@ class ModelThread {
                            : random_.below(habit.keys);
   }
   static void send(ModelClient& client, Instant at, std::uint64_t key, int retries) {
-    const std::string request = fmt::format("{} k{}\r\n", client.habit.command, key);
+    const std::string request = fmt::format("{} k{}\r\n{}", client.habit.command, key, client.habit.check);
     client.input += request;
     client.requests.push_back({at, key, client.position + client.requests.size(), request.size(), retries});
     if (retries > 0) client.timed.push_back(client.requests.back());
@@ -227,6 +228,13 @@ TEST(Scheduler, LoadersThatPaceThemselvesAreNotRefusedWhateverTheyRepeat) {
   }
 }
 
+TEST(Scheduler, NorAreLoadersThatCheckTheirProgress) {
+  ModelThread thread;
+  thread.add({.load = 0.5, .retries = 0, .check = "SCARD done\r\n"}, 6);
+  thread.run(5s);
+  EXPECT_EQ(thread.refused(), 0);
+}
+
 TEST(Scheduler, LoadersAndExemptClientsAreNotRefusedAmidAFloodOfTheirUser) {
   ModelThread thread;
   thread.add({.load = 0.3}, 8);
@@ -299,6 +307,16 @@ TEST(Scheduler, ReadersPassWritersThatAreHeld) {
   thread.scheduler.hold_writes(false);
   thread.run(100ms);
   EXPECT_GT(writer.useful, 40ms);
+}
+
+TEST(Scheduler, WritersPassReadersThatAreHeld) {
+  ModelThread thread;
+  ModelClient& writer = thread.add({.depth = 1});
+  writer.writes = true;
+  thread.add({.depth = 1}, 10);
+  thread.scheduler.hold_reads(true);
+  thread.run(100ms);
+  EXPECT_EQ(writer.useful, 100ms);
 }
 
 TEST(Scheduler, OnlyClientsThatHangUpAfterAWaitAndAmongOthersHaveGivenUp) {
