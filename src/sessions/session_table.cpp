@@ -49,7 +49,7 @@ bool SessionTable::has_room(const Tag& tag, const Session* session, std::string_
   const bool known = session != nullptr;
   const bool oldest = tag.sequence <= std::max<Sequence>(tag.floor, 1);
   if (!powerless && (known || sessions_.size() < limits_.sessions) &&
-      bytes_ <= std::min((oldest ? 2 : 1) * limits_.bytes, allowance_))
+      bytes_ <= (oldest ? 2 : 1) * std::min(limits_.bytes, allowance_))
     return true;
   const std::size_t shares = powerless ? 256 : 8;
   const auto found = usages_.find(user);

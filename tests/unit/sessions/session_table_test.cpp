@@ -92,6 +92,17 @@ TEST(SessionTable, AFullTableRunsOnlyEachSessionsOldestAndThenForgetsTheLargest)
   EXPECT_EQ(table.judge(tag(5, 5, 9)).verdict, kFull);
 }
 
+TEST(SessionTable, ALowerAllowanceForgetsNothingAndLetsTheOldestFreeTheRest) {
+  SessionTable table;
+  run(table, tag(2), std::string(1000, 'x'));
+  table.allow(100);
+  EXPECT_THAT(table.sweep(30), testing::IsEmpty());
+  table.allow(table.bytes() - 1);
+  EXPECT_EQ(table.judge(tag(3)).verdict, kFull);
+  EXPECT_EQ(table.judge(tag(2)).verdict, kRepeat);
+  EXPECT_EQ(table.judge(tag(1)).verdict, kRun);
+}
+
 TEST(SessionTable, AUserWhoFillsItLeavesRoomForOthersAndLosesItsOwnSessions) {
   SessionTable table({.sessions = 16, .bytes = 8000});
   for (SessionId id = 100; id < 116; ++id)
