@@ -113,8 +113,8 @@ class Detector {
   std::optional<ShardId> watched_home_;
   Instant next_random_ = timers_.now();
   Instant punctual_since_ = timers_.now();
-  Instant hinted_at_{};  // Some node has lately told the others of a silent rack.
-  Instant summoned_at_{};
+  std::map<std::string, Instant> hinted_at_;  // By rack: when some node last told the others of its silence.
+  std::map<std::string, Instant> summoned_at_;
   Instant reported_at_{};
   Instant wary_until_{};  // Each false alarm moves it on.
 };

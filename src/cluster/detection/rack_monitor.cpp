@@ -16,14 +16,14 @@ constexpr unsigned kRoundTripsAwaited = 4;
 }  // namespace
 
 // Live nodes, one to a host, from a random place in the map on.
-std::vector<NodeId> RackMonitor::sample(const std::string& rack, bool inside, std::size_t count) {
+std::vector<NodeId> RackMonitor::sample(std::size_t count, absl::FunctionRef<bool(const NodeEntry&)> wanted) {
   const auto& nodes = map_.nodes();
   std::vector<std::string_view> hosts;
   std::vector<NodeId> chosen;
   const std::size_t first = random_.below(nodes.size());
   for (std::size_t i = 0; i < nodes.size() && chosen.size() < count; ++i) {
     const NodeEntry& entry = nodes[(first + i) % nodes.size()];
-    if (!entry.alive() || (entry.rack == rack) != inside || entry.host == map_.self().host ||
+    if (!entry.alive() || !wanted(entry) || entry.host == map_.self().host ||
         std::ranges::find(hosts, entry.host) != hosts.end())
       continue;
     hosts.push_back(entry.host);
@@ -37,9 +37,14 @@ void RackMonitor::poll(const std::string& name) {
   Rack& rack = racks_[name];
   if (rack.poll || !timers_.reached(rack.next_poll)) return;
   rack.next_poll = timers_.now() + timing_.rack_poll_gap;
-  Poll poll{.begun = timers_.now(), .next_round = timers_.now(), .targets = sample(name, true, kHostsPolled)};
+  const auto inside = [&](const NodeEntry& entry) { return entry.rack == name; };
+  Poll poll{.begun = timers_.now(), .next_round = timers_.now(), .targets = sample(kHostsPolled, inside)};
   if (poll.targets.size() < 2) return;
-  poll.controls = sample(name, false, kControls);
+  const std::string& zone = map_.node(poll.targets.front())->zone;
+  const bool zone_may_be_lost = !zone.empty() && zone != map_.self().zone;
+  poll.controls = sample(kControls, [&](const NodeEntry& entry) {
+    return zone_may_be_lost ? entry.zone != zone : !inside(entry);
+  });
   if (poll.controls.empty()) return;
   poll.answers_needed = poll.controls.size() / 2 + 1;
   rack.poll = std::move(poll);

@@ -1,8 +1,11 @@
 // Finds out whether a whole rack has fallen silent, which justifies a much shorter wait than one node does.
 //
-// A poll probes nodes on several of the rack's hosts, and a few controls in other racks. The controls show
-// that this node can hear, and how long an answer takes at present. Any message from the rack ends the poll.
+// A poll probes nodes on several of the rack's hosts, and a few controls in other racks or zones. The
+// controls show that this node can hear, and how long an answer takes at present. Any message from the rack
+// ends the poll.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <string>
@@ -47,7 +50,7 @@ class RackMonitor {
     Instant slack_until{};
   };
 
-  std::vector<NodeId> sample(const std::string& rack, bool inside, std::size_t count);
+  std::vector<NodeId> sample(std::size_t count, absl::FunctionRef<bool(const NodeEntry&)> wanted);
   void tend(Poll& poll);
 
   const LocalMap& map_;

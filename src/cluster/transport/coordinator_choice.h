@@ -17,9 +17,9 @@ class CoordinatorChoice {
       : map_(map), timing_(timing), timers_(timers) {}
 
   const NodeEntry* choose() const;  // Null if no seat is usable.
-  bool is_sound(const NodeEntry& entry) const { return usable(entry) && !holds(racks_, entry.rack); }
+  bool is_sound(const NodeEntry& entry) const { return usable(entry) && nearness_to_a_loss(entry) == 0; }
 
-  void keep_away_from(const NodeEntry& lost);  // Its host and its rack may be lost with it.
+  void keep_away_from(const NodeEntry& lost);  // Its host, rack and zone may be lost with it.
   void pass_over(const NodeId& silent) { silent_[silent] = timers_.now() + timing_.petition_lasts; }
   void refused(const Address& address);
 
@@ -30,11 +30,13 @@ class CoordinatorChoice {
     return found != shunned.end() && !timers_.reached(found->second);
   }
   bool usable(const NodeEntry& entry) const;
+  int nearness_to_a_loss(const NodeEntry& entry) const;
 
   const LocalMap& map_;
   const Timing& timing_;
   const Timers& timers_;
-  std::map<std::string, Instant> racks_;  // Until when each is shunned, as in the next two.
+  std::map<std::string, Instant> zones_;  // Until when each is shunned, as in the next three.
+  std::map<std::string, Instant> racks_;
   std::map<std::string, Instant> hosts_;
   std::map<NodeId, Instant> silent_;
 };
