@@ -13,7 +13,7 @@ Timing Timing::stretched(unsigned factor) const {
   slow.roll_call_lasts = std::max(roll_call_lasts, std::min<Duration>(roll_call_lasts * factor, 8s));
   stretch(&Timing::repeat_first, &Timing::repeat_first_per_seat, &Timing::repeat_longest,
           &Timing::repeat_longest_per_seat, &Timing::petition_lasts, &Timing::ask_again, &Timing::pull_every,
-          &Timing::urgent_pull_every);
+          &Timing::urgent_pull_every, &Timing::examine_repeat, &Timing::gather);
   // A rival needs longer too.
   stretch(&Timing::stand_stagger, &Timing::settle_after, &Timing::favour_for, &Timing::renewal_stagger,
           &Timing::pre_vote_for, &Timing::wait_for_elections);

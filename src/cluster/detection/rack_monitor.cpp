@@ -33,7 +33,7 @@ std::vector<NodeId> RackMonitor::sample(std::size_t count, absl::FunctionRef<boo
 }
 
 void RackMonitor::poll(const std::string& name) {
-  if (name == map_.self().rack) return;
+  if (name == map_.self().rack || outbox_.is_rationed()) return;
   Rack& rack = racks_[name];
   if (rack.poll || !timers_.reached(rack.next_poll)) return;
   rack.next_poll = timers_.now() + timing_.rack_poll_gap;
@@ -73,6 +73,8 @@ void RackMonitor::answered(const NodeId& node) {
     rack.poll->wait =
         std::max(timing_.rack_silence, kRoundTripsAwaited * (timers_.now() - rack.poll->begun)) +
         (timers_.reached(rack.slack_until) ? Duration() : rack.slack);
+    rack.poll->next_round =
+        std::min<Instant>(rack.poll->next_round, timers_.now() + rack.poll->wait / kRounds);
   }
 }
 
@@ -81,17 +83,23 @@ void RackMonitor::tend(Poll& poll) {
   const bool timed = poll.answers_needed == 0;
   if (timed && poll.rounds >= kRounds && timers_.reached(poll.begun + poll.wait)) poll.silent = true;
   const Probe probe = timed_probe(map_, timers_.now());
+  // Silent controls suggest a full network, which more rounds would only fill further.
+  if (!timed && poll.rounds >= kRounds) {
+    outbox_.send(poll.controls, probe);
+    return timers_.wake_by(poll.next_round = timers_.now() + 2 * (timers_.now() - poll.begun));
+  }
   for (std::size_t i = 0; i < kProbesPerRound; ++i)
     outbox_.send(poll.targets[(poll.rounds * kProbesPerRound + i) % poll.targets.size()], probe);
   // Controls are probed in every other round, since on a busy network most are only slow.
   if (poll.rounds++ % 2 == 0) outbox_.send(poll.controls, probe);
-  const Duration wait = timed ? poll.wait : std::max(timing_.rack_silence, timers_.now() - poll.begun);
+  const Duration wait = timed ? poll.wait : timing_.rack_silence;
   timers_.wake_by(poll.next_round = timers_.now() + (poll.silent ? timing_.probe_every : wait / kRounds));
 }
 
 void RackMonitor::turn() {
   for (auto& [name, rack] : racks_) {
-    if (rack.poll && timers_.reached(rack.poll->begun + timing_.rack_poll_lasts)) rack.poll.reset();
+    if (rack.poll && (timers_.reached(rack.poll->begun + timing_.rack_poll_lasts) || outbox_.is_rationed()))
+      rack.poll.reset();
     if (rack.poll) tend(*rack.poll);
   }
   std::erase_if(racks_, [this](const auto& named) {

@@ -39,7 +39,7 @@ void Gossip::on_header(const Sender& from) {
   const bool known = entry && entry->run == from.run && entry->alive();
   if (known && from.version < entry->version) return;  // Merely late.
   // A sender that is addressing the whole roll has no time to tell each voter of a small change.
-  const bool current = known && (entry->version == from.version || from.relay);
+  const bool current = known && (entry->version == from.version || from.relay || outbox_.is_rationed());
   if (!current && map_.formed()) outbox_.reply(from, Who{entry ? std::optional(*entry) : std::nullopt});
   if (from.roll > map_.roll().number) pull_records(from);
 }

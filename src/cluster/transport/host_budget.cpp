@@ -9,6 +9,7 @@ void HostBudget::spend(std::size_t datagrams) {
     const std::size_t sharers = std::ranges::count(map_.nodes(), map_.self().host, &NodeEntry::host);
     each_ = Duration(1s) * std::clamp<std::size_t>(sharers, 1, kMostSharers) / kDatagramsPerSecond;
   }
+  if (stretch_ >= kCrowdedStretch) datagrams *= stretch_ * stretch_;
   const Instant now = timers_.now();
   spent_until_ =
       std::min<Instant>(std::max(spent_until_, now - kSavedUp) + each_ * datagrams, now + kLongestDebt);

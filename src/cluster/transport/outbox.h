@@ -8,6 +8,7 @@
 #include "cluster/runtime/timers.h"
 #include "cluster/transport/coordinator_choice.h"
 #include "cluster/transport/direct_sender.h"
+#include "cluster/transport/host_budget.h"
 #include "cluster/transport/relay.h"
 
 namespace quorate::cluster {
@@ -19,8 +20,9 @@ enum class Reach {
 
 class Outbox {
  public:
-  Outbox(const LocalMap& map, const Timing& timing, const Timers& timers, DirectSender& direct, Relay& relay)
-      : map_(map), direct_(direct), relay_(relay), coordinators_(map, timing, timers) {}
+  Outbox(const LocalMap& map, const Timing& timing, const Timers& timers, DirectSender& direct, Relay& relay,
+         const HostBudget& budget)
+      : map_(map), direct_(direct), relay_(relay), budget_(budget), coordinators_(map, timing, timers) {}
 
   Header header() const { return direct_.header(); }
   bool large_roll() const { return relay_.in_use(); }
@@ -30,6 +32,7 @@ class Outbox {
   // Of this node's probes, lately. Petitions and rounds allow for it before they have measured their own.
   Duration round_trip() const { return std::min(round_trips_[0], round_trips_[1]); }
   void note_round_trip(Duration took) { round_trips_ = {round_trips_[1], took}; }
+  bool is_rationed() const { return budget_.is_rationed(); }
   std::uint64_t next_nonce() { return map_.run.value + ++nonces_; }
   CoordinatorChoice& coordinators() { return coordinators_; }
 
@@ -56,6 +59,7 @@ class Outbox {
   const LocalMap& map_;
   DirectSender& direct_;
   Relay& relay_;
+  const HostBudget& budget_;
   std::vector<Address> knocks_;
   CoordinatorChoice coordinators_;
   std::uint64_t nonces_ = 0;
