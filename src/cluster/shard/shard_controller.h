@@ -106,6 +106,7 @@ class ShardController {
   void consider_ballot();
   void log_candidacy(const Record& record);
   void decide();
+  bool relief_is_at_hand(const Record& base, const Record& alone) const;
   bool prepare_claim(Change& change, const Record* base);
   void tell_shard_peers();
   void tell_joiners();
@@ -132,6 +133,7 @@ class ShardController {
   std::vector<Event> events_;  // Of the claim that is out.
   bool wants_mark_ = false;
   Loneliness lonely_;
+  Instant pair_since_ = kNever;  // The shard has had just two copies in sync.
   Instant unreached_since_ = kNever;
   Revision revision_;
   std::optional<Vacancy> vacancy_;

@@ -199,6 +199,33 @@ STORY(ShortBallots, NeedNoPrepareOfTheirOwnWhenARackIsKilled) {
   EXPECT_EQ(prepares, 0);
 }
 
+STORY(LastCopy, DoesNotWaitIfItsShardWasShortAlreadyAndANodeCanJoin) {
+  for (const unsigned second : {0, 1}) {
+    Story story({.shards = 5, .spares = 1});
+    story.run_for(2s);
+    story.kill(story.copies(0)[2]);
+    story.run_for(1s);
+    ASSERT_EQ(story.copies(0).size(), 2);
+    story.kill(story.copies(0)[second]);
+    EXPECT_LT(story.outage(), 0.1) << second;
+    story.heal();
+  }
+}
+
+// They may be the first of a general crash.
+STORY(LastCopy, WaitsIfTheOtherTwoDieTogether) {
+  for (const Duration gap : {0ms, 100ms}) {
+    Story story({.shards = 5, .spares = 1});
+    story.run_for(2s);
+    const Nodes copies = story.copies(0);
+    story.kill(copies[2]);
+    story.run_for(gap);
+    story.kill(copies[0]);
+    EXPECT_FALSE(story.run_until([&] { return story.copies(0).size() == 1; }, 290ms, 1ms)) << gap.count();
+    story.heal();
+  }
+}
+
 STORY(ShortBallots, LetNoDeafPrimaryDropItsReplicas) {
   Story story({.shards = 5});
   story.run_for(2s);
