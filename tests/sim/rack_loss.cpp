@@ -17,7 +17,8 @@ Plan plan_for(const RackLoss& setting) {
   const unsigned spread = (setting.nodes + kHosts - 1) / kHosts;
   return {.seed = setting.seed,
           .shards = setting.nodes / 3,
-          .racks = 7,
+          .racks = setting.zone ? 9U : 7U,
+          .zones = setting.zone ? 3U : 0U,
           .nodes_per_host = setting.nodes_per_host > 0 ? setting.nodes_per_host : spread,
           .keys_per_shard = 1,
           .command_gap = 20ms,
@@ -34,12 +35,15 @@ class Observer {
     for (const auto& [number, nodes] : hosts) {
       if (setting.cores_per_host > 0) cores_.push_back(&world_.share_cores(nodes, setting.cores_per_host));
     }
+    for (unsigned zone = 0; zone < world_.plan.zones; ++zone)
+      world_.network.impair(domain(zone), world_.all_but(domain(zone)), {.loss = 0, .least_delay = 1ms},
+                            true);
     clients_.start();
     world_.run_for(3s);
   }
 
   Aftermath lose_a_rack(Loss loss, Duration stagger, Duration watch_return) {
-    const Nodes rack = world_.rack(0);
+    const Nodes rack = domain(0);
     const auto before = world_.records.newest();
     const unsigned take_overs = world_.events("take-over");
     const unsigned renewals = world_.events("renewal");
@@ -77,6 +81,14 @@ class Observer {
     std::string name;
     std::uint64_t sent = 0;
   };
+
+  // A zone, or else a rack.
+  unsigned domain_of(NodeNumber node) const {
+    return world_.machine(node).rack % (world_.plan.zones > 0 ? world_.plan.zones : world_.plan.racks);
+  }
+  Nodes domain(unsigned number) const {
+    return world_.nodes([&](NodeNumber node) { return domain_of(node) == number; });
+  }
 
   bool lose_at_once(const Nodes& rack, Loss loss) {
     world_.lose(rack, loss);
@@ -133,7 +145,7 @@ class Observer {
   }
 
   void count_victims(const std::map<ShardId, cluster::Record>& before) {
-    const auto in_rack = [&](NodeNumber node) { return world_.machine(node).rack == 0; };
+    const auto in_rack = [&](NodeNumber node) { return domain_of(node) == 0; };
     for (const auto& [shard, record] : before) {
       if (in_rack(world_.number_of(record.primary().node))) ++result_.primaries_lost;
       for (const cluster::Member& member : record.in_sync) {

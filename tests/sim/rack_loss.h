@@ -14,6 +14,7 @@ struct RackLoss {
   Duration latency = 200us;
   Duration stagger{};  // Of a partition.
   std::uint64_t seed = 1;
+  bool zone = false;  // One of three zones is lost instead. A packet takes 1 ms more between two of them.
   Duration watch_return{};  // If set, the rack comes back and is watched for so long.
 };
 

@@ -29,6 +29,16 @@ STORY(RackLoss, At1500NodesAPausedRackIsFailedOverPromptly) {
   expect_prompt_failover({.nodes = 1500, .loss = Loss::kPause});
 }
 
+STORY(ZoneLoss, TakesNoLongerThanARacks) {
+  for (const Loss loss : {Loss::kKill, Loss::kPause, Loss::kPartition}) {
+    for (const std::uint64_t seed : {1, 2}) {
+      const Aftermath aftermath =
+          expect_prompt_failover({.nodes = 216, .loss = loss, .seed = seed, .zone = true});
+      EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 60ms : 200ms) << aftermath.summary();
+    }
+  }
+}
+
 STORY(RackLoss, ItsReturnStallsNoShard) {
   for (const Loss loss : {Loss::kKill, Loss::kPause, Loss::kPartition}) {
     const Aftermath aftermath = expect_prompt_failover({.nodes = 105, .loss = loss, .watch_return = 12s});
