@@ -26,13 +26,20 @@ def test_replacements_under_a_checked_load_cost_no_error(cluster, folder, io, th
     gateway = cluster.add_gateway(io=io, io_threads=threads, take_over=True)  # With none to take over from.
     workload = "get=30,set=20,incr=10,multi=10,evalsha=15,watch=15"
     # A closed loop always has requests under way, and unlike a fixed rate it cannot outrun a slow machine.
-    with contextlib.closing(Bench([gateway.address], folder, workload=workload, pipeline=4, rate=0)) as load:
+    # The light load's requests come on idle connections.
+    with (
+        contextlib.closing(Bench([gateway.address], folder, workload=workload, pipeline=4, rate=0)) as load,
+        contextlib.closing(
+            Bench([gateway.address], folder, workload=workload, pipeline=4, rate=100, keys=500)
+        ) as paced,
+    ):
         load.wait_running()
+        paced.wait_running()
         for _ in range(5):
             old, gateway = gateway, gateway.start_successor(cluster)
             assert old.wait_down() == 0
             wait_until(lambda: gateway.metric("commands_total") > 500, "the load")  # noqa: B023
-        assert load.finish()["errors"] == 0
+        assert load.finish()["errors_by_cause"] == paced.finish()["errors_by_cause"] == {}
 
 
 def test_no_connection_is_refused(cluster, folder):

@@ -21,9 +21,12 @@ def test_a_job_never_goes_to_a_consumer_that_closed_before_it_was_pushed(make_cl
 def test_a_checked_load_outlasts_a_failover(make_cluster, load):
     cluster = make_cluster(shards=1, io_threads=2)
     traffic, old = load(cluster, rate=0), cluster.primary()  # A slow machine never catches up with a rate.
+    paced = load(cluster, rate=100, keys=500)  # Its requests go on coming during the outage.
     traffic.wait_served()
     old.pause()
     cluster.wait_for_heir(0, old)
     old.resume()
     traffic.wait_served()
+    paced.wait_served()
     traffic.finish()
+    paced.finish()
