@@ -92,9 +92,13 @@ def test_a_needed_node_serves_through_sigterm_until_it_can_be_spared(make_cluste
 def test_a_stopping_node_still_redirects_a_client_that_is_slow_to_move(make_cluster):
     primary = make_cluster(shards=1).primary()
     with primary.connect() as client:
+        client.send(("BLPOP", "none", 0), ("SET", "k", 1))  # So the SET meets the hand-over.
+        wait_until(lambda: primary.info()["blocked_clients"] == "1", "the pop to block")
         primary.signal(signal.SIGTERM)
-        while (reply := client.call("SET", "k", 1)) == "OK" or reply.code == "TRYAGAIN":
-            pass
+        assert client.read().code in ("MOVED", "TRYAGAIN")
+        reply = client.read()
+        while reply.code == "TRYAGAIN":
+            reply = client.call("SET", "k", 1)
         assert reply.code == "MOVED"
         time.sleep(0.5)  # The client looks up the heir's name.
         assert client.call("SET", "other", 1).code == "MOVED"
