@@ -10,7 +10,7 @@ whenever the hand-overs moved the rebalancer itself, since only that node's memo
 | Count any two copies in a zone as a clash | With one or two zones every shard would clash for good, and swaps would never be allowed. A zone may hold its even share, rounded up |
 | Each copy's own `primary-zone` says whether it should lead | While the setting spreads, the planner could even out racks against it. That was a guess at two extra hand-overs, which proved to have come before the setting. Any live node's setting now counts |
 | Prefer that zone's replica at a failover | Not built. With three zones it has no other copy, and the rebalancer hands back later |
-| Keep an operator's hand-over in the node's entry | The rebalancer can hear of the new record first. It is in the record, from level 3, so during an upgrade a hand-over can still be undone |
+| Keep an operator's hand-over in the node's entry | The rebalancer can hear of the new record first. It is in the record, from level 3. Below that, every node keeps the guess of 0.2.1's rebalancer, so the wish outlasts a change of rebalancer. To make no hand-overs at all below level 3 would leave a rolling upgrade's primaries crowded |
 | Replace a lost zone's copies as far as the spares go | Every spare would be busy just when a second loss needs one. They wait while most of the zone is out |
 
 `primary-zone` is off by default because it seats replicas: S primaries in one zone need S + 1 seats elsewhere.

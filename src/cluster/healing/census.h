@@ -29,6 +29,7 @@ struct Census {
     // Its missing copies are in a zone that is out, and it has two others. Spares are kept for further
     // losses.
     bool waits_for_zone = false;
+    bool appointed = false;  // For the planner to fill in. Its primary stays.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
     bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }

@@ -61,6 +61,20 @@ STORY(Balance, AnOperatorsHandOverIsNotUndone) {
   }
 }
 
+// Those hand-overs move the seats, and so the rebalancer too.
+STORY(Balance, OperatorsHandOversAreNotUndoneDuringAnUpgrade) {
+  for (const unsigned rack : {0, 1, 2}) {
+    Story story({.shards = 6, .racks = 3, .level = kSecondProtocolLevel});
+    for (const unsigned asked : {(rack + 1) % 3, rack}) {
+      for (const NodeNumber node : story.rack(asked)) ask(story, node, "FAILOVER");
+      story.run_for(1s);
+    }
+    story.run_for(30s);
+    for (unsigned shard = 0; shard < story.plan.shards; ++shard)
+      EXPECT_EQ(story.machine(story.primary(shard)).rack, rack);
+  }
+}
+
 STORY(Balance, ARackThatReturnsGetsItsPrimariesBackAndNoOtherMoves) {
   lose_and_regain_a_rack(9, 3, 1);
   lose_and_regain_a_rack(30, 3, 10);
