@@ -34,6 +34,15 @@ The peak's noise cost 23 against 13, of which 19 against 11 came from the unchan
 | A hung disk must outlast four times the other's longest sync | Slower amid stalls of hosts. It now goes by the other's last sync |
 | On probation, a copy's median against the others' base | A seed kept a sound copy out for good, where only some rounds needed a sync |
 
+## Busy hosts flapped
+
+On virtual machines that lost 12 to 45% of their time to other tenants, 560 nodes dropped 287 copies as slow in about three minutes, and 1,540 nodes dropped 1,101 in one run. A typical reason was 14 ms against 4. The copies were soon back,
+and each drop and return was a ballot. Those hosts really were slower, but the drop saved 10 ms and left the shard one failure from a stop.
+
+Most of the reasons lay just over the bar of the steady tests with a factor of two or three. Those tests now also need an excess of three margins, or 15 ms, which keeps a delay of 20 ms within their reach.
+By the logged figures, 98 of the 287 and 549 of the 1,101 would still have crossed a steady bar at that moment. More would have crossed one later, and the real machines were not run again.
+The same floor for every steady test would spare more. But a capped replica answers in 12 ms against 1.3, since the load adapts to it, and it would then stay.
+
 ## The lossy primary
 
 A story's limit of 0.5 s was missed in 9 seeds of 600, with 200 ms to send a packet again. There were two causes. The examination began only once a stalled stream had counted two losses, though the primary's own echoes had shown them

@@ -19,6 +19,7 @@ constexpr Test kChronic{64, 16, 64, 1};
 constexpr std::size_t kSlicesOfConstantDelay = 24;
 constexpr std::size_t kSlicesOfChange = 32;
 constexpr std::size_t kWaitsOfASample = 4;
+constexpr Duration kOneLostPacket = 200ms;  // What it can cost before Linux 6.15.
 
 // In how many slices a link must have lost packets.
 constexpr unsigned kLossesToEvict = 16;
@@ -82,6 +83,7 @@ Judge::Finding Judge::steadily_slow(const Pace& pace, const Row* row, std::size_
                                         others_lose(*row, kPacketsToRuleOutLoss));
   for (const SteadyTest& test : kSteadyTests) {
     if (pace.count_unforgiven() < test.slices || pace.count_ended(test.slices) < kWaitsOfASample) continue;
+    if (test.contrast > 0 && lossy && pace.longest(test.slices, 0) >= kOneLostPacket) continue;
     const Duration took = std::min(pace.base(test.slices, lossy), pace.base(test.slices / 4, lossy));
     if (took <= margin()) continue;
     Duration other_took{};
@@ -105,6 +107,8 @@ Judge::Finding Judge::steadily_slow(const Pace& pace, const Row* row, std::size_
 Judge::Finding Judge::stutters(const Row& row) const {
   const std::optional<Stalls::Stutter> stutter = row.pace.stalls().stutter(now_);
   if (!stutter || others_lose(row, kPacketsToRuleOutLoss)) return std::nullopt;
+  if (stutter->mean > kOneLostPacket / 2 && row.losses.lost_among_last(kPacketsToRuleOutLoss))
+    return std::nullopt;
   const auto prompt = [&](const Row& other) {
     const Duration longest =
         other.pace.longest_round(std::min<std::size_t>(stutter->span / timing_.slice + 1, Pace::kSlices));

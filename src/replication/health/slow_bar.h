@@ -27,13 +27,21 @@ struct SteadyTest {
   // Unless zero, the other copy must be prompt, and so many times quicker. Where queues form, sound copies
   // differ that much for a moment.
   int contrast = 0;
+  // The copy must be slower by so many margins. Busy hosts are often a few times slower than others, and to
+  // drop their copies again and again would cost more than the few milliseconds that it saves.
+  int margins = 0;
 
   constexpr Duration bar(Duration other_base, Duration margin) const {
     if (contrast > 0 && other_base > margin) return Duration::max();
-    return std::max(margin + factor * other_base, contrast * other_base);
+    return std::max({margin + factor * other_base, contrast * other_base, other_base + margins * margin});
   }
 };
-inline constexpr std::array<SteadyTest, 5> kSteadyTests{
-    {{.slices = 24, .factor = 2, .contrast = 7}, {72, 4}, {84, 3}, {128, 2}, {32, 2, true}}};
+inline constexpr std::array<SteadyTest, 5> kSteadyTests{{
+    {.slices = 24, .factor = 2, .contrast = 7},
+    {.slices = 72, .factor = 4},
+    {.slices = 84, .factor = 3, .margins = 3},
+    {.slices = 128, .factor = 2, .margins = 3},
+    {.slices = 32, .factor = 2, .if_host_is_slow = true, .margins = 3},
+}};
 
 }  // namespace quorate::replication

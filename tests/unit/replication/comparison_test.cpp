@@ -278,5 +278,14 @@ TEST_F(ComparisonTest, ThePrimarysOwnStallEndsNoProbation) {
   EXPECT_TRUE(policy.may_admit(sick.member, now));
 }
 
+TEST_F(ComparisonTest, ACopyThatAddsLittleToTheNoiseStaysThoughItsHostIsSlow) {
+  host_is_slow = true;
+  const auto noise = [this] { return now.time_since_epoch() % 500ms < 50ms ? 30ms : 3ms; };
+  sick.link = other.link = noise;
+  ASSERT_EQ(run(8s), 8s);
+  sick.link = [=] { return noise() + 11ms; };
+  EXPECT_EQ(run(10s), 10s);
+}
+
 }  // namespace
 }  // namespace quorate::replication
