@@ -15,3 +15,9 @@ A test with real nodes could not hold writes and still run reads for long enough
 `test_follows_load_through_a_failover_on_each_side` failed once, and then passed 274 times. The test had lost the tool's own reason; a failed test now prints the tool's log.
 
 The tool takes a dead server for an obstacle while another server lists it as connected. Redis and Valkey dial a dead node every 100 ms, and list it as connected during each try. Polling `CLUSTER NODES` after a kill showed that in 4 of 30,005 answers of Valkey, and in 28 of 41,061 of Redis. That fits the rate, the time and the step of the failure, though nothing proves that it was this run's cause. On a real network a dial lasts longer, so it would be commoner there. A node that a server has listed as failed now counts as up only once its time of the last pong has moved.
+
+## Four failures at a load average of about 200
+
+- **The drill `logger-power-cuts` found no logger.** It cut two replicas' power, and only then capped the links that make the full copy last. The cut took 1.3 s, which is enough for the copy of 20 MB to end and the logger to go. That is by reading the timeline, since the nodes' logs were lost. The cap now comes first, and the checks are the same.
+- **`test_clients_that_ask_for_much_and_read_nothing...` saw all 40 hogs served first.** The first guess was a stall of the test. It was a regression: it failed 7 runs of 8, and none on the build before. A turn could overtake only one that was *more* than twice as long, and a small request's is reckoned at exactly half of a large one's.
+- **Two tests with a load of 2,000 requests a second timed out,** in `test_live_changes.py` and `test_upgrade.py`. Their clusters carried about 1,000 a second, in one of them from the first second on. They are unchanged.

@@ -137,6 +137,7 @@ struct Command {
   std::uint16_t subcommand_count = 0;
 
   bool has(Flags any_of) const { return (flags & any_of) != 0; }
+  bool only_reads_or_deletes() const { return !has(kGrows) && group <= Group::kStream; }
   bool accepts(std::size_t count) const {
     return arity >= 0 ? count == static_cast<std::size_t>(arity) : count >= static_cast<std::size_t>(-arity);
   }

@@ -166,9 +166,12 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     if (session.offer != 0) parts.waiters.end_offer(session);
   };
   if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
-  const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name(), session.user->powerless);
+  const auto [verdict, stored, before] =
+      parts.db.sessions().judge(tag, session.user_name(), session.user->powerless);
   if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)
     return refuse(error_for(verdict, parts.db.sessions().horizon()));
+  // Only the gateway knows whether the two share a key.
+  if (before != nullptr && resp::found_no_room(before->bytes)) return refuse(Reason::kOutOfOrder);
   if (verdict == Verdict::kRun && !has_expected_slots(parts, session)) return refuse(Reason::kOtherSlots);
 
   if (session.expectation) session.expectation->in_force = true;

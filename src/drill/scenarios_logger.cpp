@@ -53,12 +53,13 @@ std::size_t await_logger(Drill& drill, const View::Shard& shard) {
 void third_failures(Drill& drill) {
   const View::Shard shard = fill_any_shard(drill);
   const Nodes primary{shard.primary()};
-  drill.fleet.cut_power(shard.replicas());
+  // This comes first, or the full copy could end while the power is being cut.
   drill.fleet.damage({.from = shard.members(),
                       .to = drill.fleet.all() - shard.members(),
                       .streams_only = true,
                       .bytes_per_second = kCappedBytesPerSecond},
                      shard.members());
+  drill.fleet.cut_power(shard.replicas());
   await_logger(drill, shard);
 
   for (const Nodes& victims : {primary, drill.fleet.awake()}) {

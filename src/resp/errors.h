@@ -24,6 +24,14 @@ struct Error {
 // For errors of any node or of Redis. One that has no row of its own gets the row of its first word.
 Error parse_error(std::string_view error);
 inline Reason reason_of(std::string_view error) { return parse_error(error).reason; }
+// The error itself, or the one for which it discards a transaction.
+inline std::string_view root_error(std::string_view error) {
+  const auto [reason, detail] = parse_error(error);
+  return reason == Reason::kDiscarded ? detail : error;
+}
+inline bool found_no_room(std::string_view reply) {
+  return reply.starts_with('-') && remedy_for(reason_of(root_error(reply))) == Remedy::kRoom;
+}
 // The first word, for counting and showing errors.
 std::string_view error_code(std::string_view error);
 

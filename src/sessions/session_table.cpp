@@ -40,8 +40,10 @@ SessionTable::Judgement SessionTable::judge(const Tag& tag, std::string_view use
     if (tag.stamp <= horizon_ && !QUORATE_BROKEN("N6_horizon")) return {Verdict::kForgotten};
     if (!has_room(tag, session, user, powerless)) return {Verdict::kFull};
   }
-  const bool in_order = tag.after == 0 || tag.after < floor || find(session, tag.after) != nullptr;
-  return {in_order || QUORATE_BROKEN("N7_after") ? Verdict::kRun : Verdict::kOutOfOrder};
+  if (tag.after == 0 || tag.after < floor) return {Verdict::kRun};
+  const StoredReply* const before = find(session, tag.after);
+  return {before != nullptr || QUORATE_BROKEN("N7_after") ? Verdict::kRun : Verdict::kOutOfOrder, nullptr,
+          before};
 }
 
 bool SessionTable::has_room(const Tag& tag, const Session* session, std::string_view user,

@@ -61,7 +61,8 @@ class SessionTable {
   };
   struct Judgement {
     Verdict verdict;
-    const StoredReply* reply = nullptr;  // Valid until the table changes.
+    const StoredReply* reply = nullptr;   // Valid until the table changes.
+    const StoredReply* before = nullptr;  // Of the request that must have run first.
   };
 
   explicit SessionTable(Limits limits = {}) : limits_(limits) {}

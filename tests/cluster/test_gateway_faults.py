@@ -243,3 +243,19 @@ def test_a_node_of_another_cluster_at_a_known_address_gets_no_request(make_clust
     cluster.create(1, 0)
     assert gateway.call("SET", "k", 2).code == "TRYAGAIN" and cluster.call("GET", "k") is None
     wait_until(lambda: "another cluster" in gateway.log(), "the cause in the log")
+
+
+def test_requests_behind_an_oom_get_what_a_node_gives(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="10mb")
+    node, gateway = cluster.primary(), cluster.add_gateway()
+    for tag in "ab":
+        assert node.call("MSET", f"{{{tag}}}fare", "old", f"{{{tag}}}other", "old") == "OK"
+    assert any(node.call("SET", number, "x" * 3_000_000) != "OK" for number in range(10))
+    for tag, server in zip("ab", (node, gateway)):
+        fare, other = f"{{{tag}}}fare", f"{{{tag}}}other"
+        with server.connect() as client:
+            replies = client.pipeline(
+                [("SET", fare, "new"), ("GET", fare), ("GET", other), ("DEL", fare), ("DEL", other)]
+            )
+            assert [getattr(reply, "code", reply) for reply in replies] == ["OOM", "OOM", "old", "OOM", 1]
+            assert client.call("MGET", fare, other) == ["old", None]

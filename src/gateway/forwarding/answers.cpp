@@ -18,12 +18,6 @@ constexpr Duration kOutage = 50ms;  // Shorter trouble leaves no backlog to spea
 
 bool is_null(std::string_view reply) { return reply == "*-1\r\n" || reply == "$-1\r\n" || reply == "_\r\n"; }
 
-bool found_no_memory(std::string_view reply) {
-  const auto [reason, detail] = resp::parse_error(reply);
-  return resp::remedy_for(reason == Reason::kDiscarded ? resp::reason_of(detail) : reason) ==
-         resp::Remedy::kRoom;
-}
-
 // Whether another attempt may get another answer.
 bool may_pass(Reason reason) {
   return resp::worth_retrying(reason) || resp::is_kind_of(reason, Reason::kInDoubt);
@@ -203,8 +197,10 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
 [[gnu::always_inline]] inline void Answers::note_write(const Request& request, std::string_view reply) const {
   const Request::LastSend& send = request.last_send;
   const Slot slot = request.command().slot;
-  if (reply.starts_with('-') && found_no_memory(reply))
+  if (resp::found_no_room(reply)) [[unlikely]] {
     request.origin->on_write_failed(request.command().ticket, false);
+    request.origin->on_no_room(request, reply);
+  }
   WrittenShards& written = request.origin->written_shards;
   written.add(map_, send.shard, send.era, send.epoch);
   // The slot may have moved while the reply was on its way.

@@ -38,6 +38,8 @@ class Origin {
   virtual bool has_hung_up(Duration /*idle*/) const { return false; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
+  // That write has got OOM. This may give a last word to the requests behind it.
+  virtual void on_no_room(const Request& /*write*/, std::string_view /*reply*/) {}
   // The shard has shed so many of its requests. If true, they are refused, and so is all that it has sent for
   // that shard since. Otherwise they are sent again.
   virtual bool consents_to_shedding(ShardIndex /*shard*/, std::size_t /*requests*/, Instant /*now*/) {

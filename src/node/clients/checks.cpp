@@ -210,9 +210,8 @@ inline bool Checks::may_overtake(const Offer& offer) const {
   const Connection& client = offer.client;
   const commands::Prepared& request = offer.request;
   return request.slot && client.is_behind_refusal(*request.slot) &&
-         request.fault == commands::Prepared::Fault::kNone && !request.command->has(commands::kGrows) &&
-         request.command->group <= Group::kStream && !client.in_multi &&
-         !client.is_behind_refused_key(*request.slot, executor_.keys_to_read(request));
+         request.fault == commands::Prepared::Fault::kNone && request.command->only_reads_or_deletes() &&
+         !client.in_multi && !client.is_behind_refused_key(*request.slot, executor_.keys_to_read(request));
 }
 
 void Checks::note_refused(const Offer& offer, Reason reason) {
