@@ -128,7 +128,7 @@ Claim* Scheduler::choose_among(UserQueue& user, Instant now) {
   Claim* const first = first_of(user.line);
   if (first == nullptr) return first_of(aside | std::views::reverse);
   Claim* const shortest = first_of(std::views::values(user.in_turn));
-  user.overtakes = user.left_for_overtaking > 0us && 2 * shortest->turn < first->turn;
+  user.overtakes = user.left_for_overtaking > 0us && 2 * shortest->turn <= first->turn;
   return user.overtakes ? shortest : first;
 }
 
