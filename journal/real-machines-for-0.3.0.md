@@ -66,3 +66,7 @@ The cuts' figures are upper bounds, since a fault in `bench/fleet` lost the reco
 ## 4. Data in 80% of a limit that is enforced
 
 The default may rise only after a run under a limit that really kills, and the development machine has no control groups to give. **Does a full node on a machine of 4 GiB live through churn, a compaction, a full copy, a restart and floods of clients, with and without TLS?** That takes three machines of one core, and one for the load.
+
+## 5. The same 1,540 nodes, after the mends
+
+The second question's runs led to three changes: no wait of 300 ms for a copy that was already the last replica, fewer drops of noisy hosts, and a coordinator outside a silent zone. A step is kept only if real machines agree, and one machine has none of that noise. **Do they shorten the outage at 1,540 nodes, and what does a zone's loss cost clients?** That takes the same 77 servers, a prober on a machine of its own, and two observers.
