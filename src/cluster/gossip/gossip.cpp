@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxPullDatagrams = 48;  // Fits a socket's default buffer.
 constexpr std::size_t kMaxBuckets = 384;
 constexpr unsigned kIntroductions = 6;
+constexpr unsigned kMostFruitlessPulls = 3;
 
 std::size_t bucket_of(std::uint64_t key, std::size_t buckets) { return (key >> 1) % buckets; }
 
@@ -118,10 +119,14 @@ void Gossip::on(const Sender& from, const Pull& pull) {
   }
 }
 
+// Buckets also differ where this node's entries are the newer ones, so the answers may never grow shorter.
+// Once they bring no further node or shard, it asks for the roll alone.
 void Gossip::on(const Sender& from, const PullAgain&) {
   if (map_.formed()) return;
-  next_urgent_pull_ = {};
-  pull_records(from);
+  const std::size_t known = map_.entries().size() + std::ranges::distance(map_.records());
+  fruitless_pulls_ = std::exchange(known_at_last_pull_, known) == known ? fruitless_pulls_ + 1 : 0;
+  next_urgent_pull_ = timers_.now() + timing_.joining_pull_every;
+  pull(from, fruitless_pulls_ < kMostFruitlessPulls || map_.nodes().size() == 1);
 }
 
 void Gossip::on(const Sender& from, const Roll& roll) { adopt(from, roll, std::nullopt); }

@@ -72,6 +72,8 @@ class Gossip {
   Instant last_heard_ = timers_.now();
   Instant next_pull_{};
   Instant next_urgent_pull_{};
+  std::size_t known_at_last_pull_ = 0;  // Entries and records, while this node is joining.
+  unsigned fruitless_pulls_ = 0;
   std::optional<EarlyRoll> early_roll_;
   std::optional<Renewal> last_renewal_;  // The one that made the present roll.
 };

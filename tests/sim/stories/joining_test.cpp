@@ -1,6 +1,7 @@
 // Nodes that join a cluster or a shard, and what stands in their way.
 #include <nlohmann/json.hpp>
 
+#include "cluster/wire/datagram.h"
 #include "sim/stories/story.h"
 #include "sim/stories/two_sides.h"
 
@@ -24,6 +25,33 @@ STORY(Joining, SeedsThatNeverSavedTheMapAreFoundAgain) {
 
 STORY(Joining, SeedsThatAreAllEmptiedFollowOneThatIsToldWhereToJoin) {
   for (const bool moved : {false, true}) empty_every_seed(moved);
+}
+
+// While a large cluster forms, every entry changes. A node that pulls from several others then holds entries
+// that each of them lacks, so no answer ever fits in one batch.
+STORY(Joining, EndsThoughTheJoinerKnowsBetterThanItsSource) {
+  Story story({.shards = 3, .spares = 600, .racks = 7, .nodes_per_host = 20});
+  const NodeNumber joiner = 500;
+  story.kill(joiner);
+  story.lose_map(joiner);
+  story.start(joiner);
+  unsigned batches = 0;
+  story.filter = [&](NodeNumber from, NodeNumber to, std::string_view bytes) {
+    if (to != joiner || !std::holds_alternative<cluster::PullAgain>(message_in(bytes)) || ++batches > 1)
+      return true;
+    const cluster::Envelope envelope = cluster::open_datagram(bytes).value();
+    for (cluster::NodeEntry entry : story.process(from)->agent().map().nodes()) {
+      entry.version = entry.version.next();
+      const cluster::Message news = cluster::News{.nodes = {entry}};
+      story.process(joiner)->receive(
+          story.machine(from).address,
+          cluster::make_datagram(envelope.addressee, encoded(envelope.header), encoded(news)));
+    }
+    return true;
+  };
+  EXPECT_TRUE(story.run_until([&] { return story.process(joiner)->agent().map().formed(); }, 500ms));
+  EXPECT_GT(batches, 1);
+  EXPECT_LT(batches, 10);
 }
 
 STORY(Joining, CreateAnswersOnceEveryNodeHasSavedTheMap) {
