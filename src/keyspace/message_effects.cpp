@@ -21,12 +21,15 @@ void describe_dropped_messages(const messaging::Ledger& ledger, const SlotSet& s
   ledger.describe_drop(slots, [&](Slot slot, const auto& change) { describe_change(slot, change, entries); });
 }
 
-std::string without_messages(std::string_view entries) {
-  std::string others;
-  while (const std::optional<Entry> entry = take_entry(entries)) {
-    if (!entry->is_of_messages() && !entry->is_mark()) others += entry->whole;
+std::string without_messages(std::string entries) {
+  char* end = entries.data();
+  for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);) {
+    if (entry->is_of_messages() || entry->is_mark()) continue;
+    if (end != entry->whole.data()) std::ranges::copy(entry->whole, end);
+    end += entry->whole.size();
   }
-  return others;
+  entries.resize(end - entries.data());
+  return entries;
 }
 
 }  // namespace quorate::keyspace

@@ -21,6 +21,6 @@ void describe_messages(const messaging::Ledger& ledger, const SlotSet& slots, st
 void describe_dropped_messages(const messaging::Ledger& ledger, const SlotSet& slots, std::string& entries);
 
 // Messages and marks belong to the running cluster, so no backup holds them and no restore brings them back.
-std::string without_messages(std::string_view entries);
+std::string without_messages(std::string entries);
 
 }  // namespace quorate::keyspace

@@ -15,7 +15,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // One huge sync at the end would hold up any node that shares the disk.
-constexpr std::uint64_t kSyncPartEvery = 8 << 20;
+constexpr std::uint64_t kSyncPartEvery = 2 << 20;
 
 // Of what the list says, however it is laid out.
 std::string checksum_of(const std::vector<ArchivePart>& parts) {
@@ -35,16 +35,25 @@ void PartWriter::add(std::string_view entries) {
 }
 
 void PartWriter::write_block(std::string_view payload) {
-  const std::string block = block_header({blocks_++, 0, payload}, 0).append(payload);
-  file_->write(size_, block);
-  if (size_ % kSyncPartEvery + block.size() >= kSyncPartEvery) file_->sync();
-  size_ += block.size();
+  gathered_.add(blocks_++, 0, {&payload, 1}, 0);
   part_.bytes += payload.size();
+  if (payload.empty() || gathered_.bytes().size() >= kSyncPartEvery) begin_writing();
+}
+
+void PartWriter::begin_writing() {
+  BlockBuffer next = written_.valid() ? written_.get() : BlockBuffer();
+  next.restart(gathered_.end());
+  const auto batch = std::make_shared<BlockBuffer>(std::exchange(gathered_, std::move(next)));
+  written_ = std::async([file = file_.get(), batch] {
+    file->write(batch->at(), batch->bytes());
+    file->sync();
+    return std::move(*batch);
+  });
 }
 
 ArchivePart PartWriter::finish(SlotSet slots) {
   write_block({});
-  file_->sync();
+  written_.get();
   part_.slots = std::move(slots);
   return part_;
 }

@@ -3,8 +3,10 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 
 #include "base/slots.h"
+#include "storage/block.h"
 #include "storage/posix_file_system.h"
 
 namespace quorate::storage {
@@ -17,7 +19,8 @@ struct ArchivePart {
 
 inline const std::string kManifestName = "manifest.json";
 
-// Writes one shard's file. Each thread has its own.
+// Writes one shard's file. Each thread has its own. A helper thread writes and syncs one batch while the next
+// gathers, since a node takes a reader that pauses for a congested link.
 class PartWriter {
  public:
   PartWriter(const std::filesystem::path& folder, std::string name);
@@ -27,11 +30,13 @@ class PartWriter {
 
  private:
   void write_block(std::string_view payload);
+  void begin_writing();
 
   std::unique_ptr<File> file_;
   ArchivePart part_;
   std::uint64_t blocks_ = 0;
-  std::uint64_t size_ = 0;
+  BlockBuffer gathered_;
+  std::future<BlockBuffer> written_;  // Its destructor waits.
 };
 
 // These throw std::runtime_error, naming the file, for one that is missing, cut short or damaged.

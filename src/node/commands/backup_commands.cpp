@@ -84,7 +84,7 @@ void export_entries(Call& call) {
   call.reply.array(source->has_snapshot() ? 3 : 5);
   call.reply.integer(step == Step::kDone ? 1 : 0);
   call.reply.bulk(replica.view()->slots.text());
-  call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(entries) : entries);
+  call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(std::move(entries)) : std::move(entries));
   if (source->has_snapshot()) {
     exporting->replied(client.out().size() - mark);
     if (!call.may_block || step == Step::kDone) return;
@@ -100,8 +100,8 @@ bool well_formed(std::string_view entries) {
   return keyspace::visit_effects(entries, [](Slot, std::string_view, keyspace::EffectCode) {});
 }
 
-void execute(Call& call, std::string_view imported) {
-  const std::string entries = keyspace::without_messages(imported);
+void execute(Call& call, std::string imported) {
+  const std::string entries = keyspace::without_messages(std::move(imported));
   QUORATE_CHECK(call.db.apply(entries));
   backup_parts(call).replica.executed(entries);
   call.executor.parts().current.wrote = true;
@@ -291,7 +291,7 @@ void put_keys(Call& call) {
 
 // LOAD takes entries of the restore's slots, and END those of the library.
 void go_on_with_restore(Call& call, bool end) {
-  const std::string entries = take_entries(call);
+  std::string entries = take_entries(call);
   if (refuse_after_recovery(call)) return;
   const SlotSet* const own = call.db.holds().slots_of(Hold::Kind::kRestore, call[3]);
   if (own == nullptr) return call.fail(text_of(resp::Reason::kNoRestore));
@@ -309,7 +309,7 @@ void go_on_with_restore(Call& call, bool end) {
     return call.fail(kOutOfMemory);
   } else {
     // Short disks do not stop it. Its slots are empty already, and its plan has made sure that the log fits.
-    execute(call, entries);
+    execute(call, std::move(entries));
   }
   call.reply.ok();
 }
@@ -344,7 +344,7 @@ void import_entries(Call& call) {
   if (const auto shortage = call.executor.host().shortage()) return call.fail(text_of(*shortage));
   if (!well_formed(entries)) return call.fail(kMalformed);
 
-  execute(call, entries);
+  execute(call, std::string(entries));
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
   extras.importing.emplace(parts.imports, tenure);
   call.reply.ok();
