@@ -367,6 +367,23 @@ TEST_F(StoreTest, AnOldLogStaysUntilItIsGivenUp) {
   }
 }
 
+TEST_F(StoreTest, AnOldLogCanLoseOnlyItsStart) {
+  restart();
+  disk().keep_old_log(true);
+  for (int i = 0; i < 10; ++i) append_synced(std::string(900, 'x'));
+  const replication::LogMark start = disk().synced();
+  for (int i = 0; i < 5; ++i) append_synced(std::string(900, 'y'));
+  publish("piece");
+  const std::size_t segments = list_segments(*files_).size();
+  const std::uint64_t space = disk().old_log().space;
+  disk().trim_old_log(start);
+  store_->write_snapshot();
+  EXPECT_LT(list_segments(*files_).size(), segments);
+  EXPECT_EQ(disk().old_log().start, start);
+  EXPECT_NEAR(disk().old_log().space, space / 3.0, 2);
+  EXPECT_EQ(fetch(start, disk().synced()).size(), 5);
+}
+
 TEST_F(StoreTest, ACursorSkipsWhatALaterRunHasReplaced) {
   options_.segment_bytes = 1 << 20;
   restart();
