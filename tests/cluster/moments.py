@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import QUORATE, Connection, Error, wait_until
+from harness.cluster import CRASH
 from harness.process import Process
 
 FAR_DEADLINE = 4102444800000
@@ -62,6 +63,7 @@ class Following(Process):
 
     def __exit__(self, *_):
         self.kill()
+        assert not CRASH.search(self.log()), self.log()
 
     def start(self):
         command = (

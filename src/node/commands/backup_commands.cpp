@@ -84,7 +84,8 @@ void export_entries(Call& call) {
   call.reply.array(source->has_snapshot() ? 3 : 5);
   call.reply.integer(step == Step::kDone ? 1 : 0);
   call.reply.bulk(replica.view()->slots.text());
-  call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(std::move(entries)) : std::move(entries));
+  call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(std::move(entries))
+                                         : std::move(entries));
   if (source->has_snapshot()) {
     exporting->replied(client.out().size() - mark);
     if (!call.may_block || step == Step::kDone) return;

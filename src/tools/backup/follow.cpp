@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 
+#include "client/fan_out.h"
 #include "client/retry.h"
 #include "os/clock.h"
 #include "os/interrupt.h"
@@ -56,8 +57,12 @@ class Follower {
     for (const Instant limit = os::now() + kTimeToFinish;
          saved_through().value_or(INT64_MAX) <= stopped_at && os::now() < limit; save())
       std::this_thread::sleep_for(4 * kLookEvery);
+    client::fan_out(tracks_.size(), [this](std::size_t index) { tracks_[index].reset(); });
+    tracks_.clear();
     if (!saved_through()) throw std::runtime_error("stopped before every slot had a base");
     show_progress();
+    if (*saved_through() <= stopped_at)
+      fmt::print(stderr, "Later changes are not saved, since it could not catch up\n");
   }
 
  private:

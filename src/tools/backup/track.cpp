@@ -40,10 +40,12 @@ std::string Track::unfinished_name() const {
 
 FeedClient::Handlers Track::handlers() {
   return {std::bind_front(&Track::take, this), std::bind_front(&Track::lose, this),
-          [this](const std::string& why) {
-            const std::lock_guard lock(mutex_);
-            trouble_ = why;
-          }};
+          std::bind_front(&Track::set_trouble, this)};
+}
+
+void Track::set_trouble(const std::string& why) {
+  const std::lock_guard lock(mutex_);
+  trouble_ = why;
 }
 
 void Track::take_base(const feed::Batch& batch) try {
@@ -63,11 +65,11 @@ void Track::take_base(const feed::Batch& batch) try {
 
 void Track::take(const feed::Batch& batch) {
   for (const feed::Run& run : batch.runs) common_.bytes += run.entries.size();
+  set_trouble({});
   if (base_) return take_base(batch);
   while (common_.unsaved > kMostUnsaved && !ending_) std::this_thread::sleep_for(5ms);
 
   const std::lock_guard lock(mutex_);
-  trouble_.clear();
   if (!batch.cursor)
     return void(failure_ = std::make_exception_ptr(std::runtime_error("a node sent a second copy")));
   for (TrackState::Reach& reach : state_.reaches) reach.slots = reach.slots - batch.slots;

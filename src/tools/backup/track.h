@@ -34,6 +34,7 @@ class Track {
   void take(const feed::Batch& batch);
   void take_base(const feed::Batch& batch);
   void lose(const feed::Loss& loss);
+  void set_trouble(const std::string& why);
   std::string unfinished_name() const;
 
   Common& common_;

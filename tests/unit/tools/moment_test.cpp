@@ -72,14 +72,16 @@ TEST_F(Moment, EachSlotEndsAtItsOwnFirstLateChangeAndHasItsOwnLibrary) {
     values.emplace_back(keyspace::string_value(*scratch.peek(slot, "key")));
   });
   EXPECT_THAT(values, ElementsAre("early", "early"));
-  EXPECT_THAT(part.libraries(), UnorderedElementsAre(Pair(SlotSet(0, 0), ElementsAre(Pair("key", "target"))),
-                                                     Pair(SlotSet(1, 1), ElementsAre(Pair("key", "source")))));
+  EXPECT_THAT(part.libraries(),
+              UnorderedElementsAre(Pair(SlotSet(0, 0), ElementsAre(Pair("key", "target"))),
+                                   Pair(SlotSet(1, 1), ElementsAre(Pair("key", "source")))));
 }
 
 TEST(Times, AreReadAsPeopleTypeThem) {
   constexpr Millis kTime = 1799409720250;
   EXPECT_EQ(shown_time(kTime), "2027-01-08T12:02:00.250Z");
-  for (const char* typed : {"2027-01-08T12:02:00.250Z", " 2027-01-08 13:02:00,2509 +01:00\r\n", "1799409720.25", "1h30m ago"})
+  for (const char* typed :
+       {"2027-01-08T12:02:00.250Z", " 2027-01-08 13:02:00,2509 +01:00\r\n", "1799409720.25", "1h30m ago"})
     EXPECT_EQ(parse_time(typed, kTime + 5'400'000), kTime) << typed;
   for (const char* typed : {"", "12:02", "2027-02-30T12:02:00Z", "2027-01-08T12:02:60Z"})
     EXPECT_THROW(parse_time(typed, kTime), std::invalid_argument) << typed;
