@@ -67,3 +67,43 @@ These came with loggers, shedding, the coordinator and the work on large shards.
 
 - **Restored:** CI again runs the cluster tests under ThreadSanitizer with the default threads. `Brake.NoWriteWaitsForLong` again demands an exact hold, which is still the longer one.
 - **Looser:** the floods of `test_overload.py` have 32 connections in place of 8, and two tests of the scheduler have more clients too. A dozen loaders are now slowed and not shed, by design. So these tests no longer show that other clients are protected from a flood of 8 connections.
+
+## The changes after 55b1dd88
+
+These came with the memory budget, recycled log files, the feed of changes and the Helm chart. A model reviewer, which wrote none of them, read them up to 43d09fc3. It undid the change to the three loads, and ran those tests.
+The other verdicts come from reading. No broken switch and no row of `models/check` was deleted.
+
+### Eased, and partly restored
+
+Three loads of 2,000 requests a second became closed loops: in the tests of a gateway's replacement, of a whole rack's restart, and of a failover with I/O threads. That is another workload, and in two ways an easier one.
+A closed loop builds no backlog during an outage, and it leaves no connection idle while a server stops.
+
+The reviewer put the fixed rate back, and ran each case 20 times, with eight at once on three cores of a busy machine. Then 11 of 140 runs failed. Five were rack restarts, all with timeouts. Six were replacements, whose errors the test only counted.
+A minute later, 48 replacements passed. So the cause is probably a lack of processor time, but that was not proved.
+
+Each test now has a load of 100 requests a second beside its closed loop, and both loads get the same assertions. That passed 140 of 140 runs in the same way, and 14 of 14 under AddressSanitizer.
+Idle connections and queued requests are tested again, but the backlog is a twentieth of what it was.
+
+### Looser
+
+- **The tests in which all pods go and one stays pending** may now run `recover`, if the missing pod was one of fewer than three in-sync copies. They used to demand service with no operator, and failed once.
+  Only the case that first freezes every pod still demands it. The product was not mended, and the known issues list the gap. The old demand would fail by chance, so it was not restored.
+- **Floods must now retry, or repeat their reads,** in `test_overload.py` and in the scheduler's tests. `AFloodLeavesNineTenthsUseful...` has hot reads in place of any request. So no test shows that writes which are never retried are answered in time under overload.
+  By design those are now a loader's, and are only slowed. Nobody had listed this.
+- **Two tests of `Pressure`** allow 750 ms before a client is judged, where they allowed 200 ms. They still demand the exact moment. Nobody had listed this either.
+- **`test_clients_that_cannot_move_yet...`** uses a tagged channel, so it no longer checks the count of `PUBLISH` across shards. That count waits only 200 ms for another shard.
+
+### Wrong or outdated, and fairly replaced
+
+- **The drill's test of a log that never syncs** accepts a second message. Both messages say that synced log is missing, and a server that is only slow gives neither.
+- **The drill `logger-power-cuts`** caps the links before it cuts the power, so that the full copy cannot end first. Its checks are the same.
+- **The test of a gateway's slow log** waits in five steps in place of one, for the same time and with the same assertions.
+- **`ComesToRestAmongBlocksThatCannotMove`** has further blocks that cannot move, since a hash's now can.
+- **The load on pods** has pipelines, at the same rate and timeout.
+- **`test_a_stopping_node_still_redirects...`** failed whenever the test itself stalled for 200 ms after its SIGTERM: in 36 of 80 runs with injected stalls. The reviewer put its first write behind a blocked pop. It then passed 80 of 80 such runs, and it still fails on 55b1dd88.
+- **The scorecard's noise** has random numbers of its own, and the stories keep theirs. The tests of saved parts, of paths and of compaction follow new interfaces with the same limits.
+
+### Stricter
+
+- The floods of `test_overload.py` have 8 connections again, and the loaders that must not be shed have 32 in place of 12. Two paced loaders now run amid a flood.
+- The gateway's simulator forbids a refusal during an outage that follows a flood.
