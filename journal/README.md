@@ -21,6 +21,9 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [hand-over-votes-first](hand-over-votes-first.md) | Collect the votes before the primary drains |
 | [routing-by-changes](routing-by-changes.md) | Send the data thread only what has changed |
 | [rounds-through-a-coordinator](rounds-through-a-coordinator.md) | Put many shards' ballots in a few rounds |
+- [A budget for a full network](a-budget-for-a-full-network.md)
+- [A zone's loss, and where a large failover's time goes](a-zones-loss.md)
+- [Each voter's own evidence](each-voters-own-evidence.md)
 
 ## Slow machines
 
@@ -91,6 +94,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [ring-outlives-its-folder](ring-outlives-its-folder.md) | Encrypt the ring with a key in its folder |
 | [threaded-loading](threaded-loading.md) | Interleave slots, and load them on threads |
 | [absent-copies](absent-copies.md) | Keep the log for a copy that is away |
+- [The log is written over its own old files, in physical sectors](writing-less-to-the-disk.md)
 
 ## Keys, memory and commands
 
@@ -110,6 +114,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [notifications-eviction-hot-keys](notifications-eviction-hot-keys.md) | Derive notifications from effects, and evict only named keys |
 | [memory-that-others-take](memory-that-others-take.md) | Refuse to grow when the kernel has little memory left |
 | [classic-messages](classic-messages.md) | Make a message an entry in its hub's stream |
+- [Two ways below three plain copies in memory](below-three-copies-of-memory.md)
+- [One memory budget](memory-budget.md)
 
 ## Gateways and clients
 
@@ -123,6 +129,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [gateway-take-over](gateway-take-over.md) | Pass a gateway's connections to its successor |
 | [gateway-detours](gateway-detours.md) | Go around a blocked path through another node |
 | [gateway-pace](gateway-pace.md) | Gather the requests of a gateway's clients |
+- [The order of a gateway's requests behind OOM](order-behind-oom.md)
 
 ## Tools and operations
 
@@ -134,6 +141,9 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [service-unit](service-unit.md) | Report READY on listening, and wait by a separate command |
 | [rolling-updates](rolling-updates.md) | Say when a node is ready, and when it may stop |
 | [target-belongs-to-the-migration](target-belongs-to-the-migration.md) | Hold a migration's slots until the cut-over |
+- [Running under Kubernetes](kubernetes.md)
+- [Restoring to a moment: the times and the moves are marks in the stream](restore-to-a-moment.md)
+- [A standby cluster: the design](standby.md)
 
 ## How it is tested
 
@@ -149,6 +159,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [checks-read-again](checks-read-again.md) | Take the excuses out of the sick drills and the gateway's simulator |
 | [changed-tests-of-0.3.0](changed-tests-of-0.3.0.md) | A second reading of each test that 0.3.0 changed |
 | [groundwork-of-0.3.0](groundwork-of-0.3.0.md) | Compile files together, drop protocol level 1, and part the manual |
+- [Tests that failed once in hundreds of runs](rare-failures.md)
 
 ## Records of runs
 
@@ -161,6 +172,7 @@ These say what was measured or found at one commit.
 | Sweeps of the simulator | [clusters-that-stayed-down](clusters-that-stayed-down.md), [seeds-that-did-not-recover](seeds-that-did-not-recover.md) |
 | Readings of the code | [assumptions-checked](assumptions-checked.md), [hunt-by-reading-commands](hunt-by-reading-commands.md), [hunt-by-reading-gateway](hunt-by-reading-gateway.md), [hunt-by-reading-io](hunt-by-reading-io.md), [hunt-by-reading-storage](hunt-by-reading-storage.md) |
 | [cost-of-the-disk-fixes](cost-of-the-disk-fixes.md) | What the fixes for full and hung disks cost |
+- [What only real machines could say about 0.3.0](real-machines-for-0.3.0.md)
 
 ## Bugs
 
@@ -322,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One user's subscribers took all of a gateway's links](bug-subscribers-take-every-link.md)
 - [A full copy over unlike data nearly doubled a replica's memory](bug-full-copy-doubles-memory.md)
 - [A name's answer was trusted at any age](bug-stale-names.md)
+- [Brief stalls hid a sick machine](bug-brief-stalls-hide-a-sick-machine.md)
 
 ## Prototypes
 
@@ -340,3 +353,7 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [parallel-load](prototypes/parallel-load.patch)
 - [round-switches](prototypes/round-switches.patch)
 - [turn-estimate](prototypes/turn-estimate.patch)
+- [dictionary-values](prototypes/dictionary-values.patch)
+- [disk-only-copy](prototypes/disk-only-copy.patch)
+- [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
+- [held-bulletins](prototypes/held-bulletins.patch)

@@ -1,6 +1,7 @@
 #include "net/http_port.h"
 
 #include "net/stream.h"
+#include "net/tls.h"
 #include "os/clock.h"
 
 namespace quorate::net {
