@@ -55,3 +55,24 @@ A model tester found two more faults. After the clocks had been an hour ahead, t
 
 The tool took 0.01 cores, and 0.05 for 60 idle shards. The base of 4.6 GB took 29 s, where a plain backup took 17. The p99 was 6.6 ms meanwhile, and 7.5 during the plain backup.
 300 MB of large values took 2.93 s to write beside a live reader, and 2.99 s beside a paused one, which then caught up from the log in 2 s.
+
+## The speed of backups, restores and moves
+
+The aim is 0.3 GB/s a shard for each, and all three missed it in that run.
+
+| | GB | Seconds | GB/s |
+| --- | --- | --- | --- |
+| Backup | 4.64 | 17.0 | 0.27 |
+| Restore, with its trial reading | 4.64 | 39.3 | 0.12 |
+| Resharding | 3.52 | 16.0 | 0.22 |
+
+Three changes were then timed, only on three busy cores, with one copy and no traffic. These are seconds in three alternating runs.
+
+| Change | Before | After | Verdict |
+| --- | --- | --- | --- |
+| A backup of 1.15 GB syncs its file on another thread, so that it never stops reading | 6.6, 5.0, 5.3 | 5.5, 4.4, 3.8 | Kept |
+| A node copies a restore's entries once less, for 0.58 GB. The earlier build also lacks the log's recycling | 4.8, 4.9, 3.9 | 5.0, 4.5, 3.3 | Kept, though the gain is within the noise |
+| That restore has no pace | 5.0, 4.5, 3.3 | 4.2, 3.9, 2.3 | Dropped. It still misses the aim, and the shard's other slots would wait behind it |
+
+In a profile of a restore, the primary's data thread took 1.4 s for 0.58 GB, and half of that went on applying entries. So loading cannot pass 0.4 GB/s even with no replica, and the trial reading comes on top.
+Reaching the aim would need a live node to apply a restore's slots on several threads, as a node that loads its disk does. That was not built.
