@@ -36,7 +36,7 @@ With `prototypes/disk-only-copy.patch`, one replica logs and acknowledges the st
 | Write outage when the primary is killed, ms | 35, 25, 98 | 77, 44, 65 |
 | Loading the third copy from its disk, s | 0.76 to 1.00 | 0.85 to 1.68 |
 
-It saves a third, which gives 3.1 GB. A write waits for the same three syncs, so latency should not change; the machine's noise hides any difference. A first failover does not change either.
+It saves a third, which gives 3.1 GB. A write waits for the same three syncs, so latency should not change; the machine's noise hides any difference, and three further runs of each ranged from 3 to 770 ms. A first failover does not change either.
 
 The cost comes with the second fault. Until a spare has a full copy, the shard has one copy in memory, and if that dies the shard is down while the third one loads. At 4 to 8 s for each GB here, that breaks the promise of 10 s from about 2 GB on, and a shard has 17.
 It also needs idle memory to load into, which takes back part of the saving. And that copy cannot compact, since a snapshot is made from memory: the prototype's log grows without end, and a product would have to send it each snapshot.

@@ -35,6 +35,21 @@ At this size the default stays at half; 80% of so little shows the weak spots so
 
 The 108% is a miss. The excess is in receive queues, which senders on the same cores filled faster than the node could close them. The draft shrank receive buffers for this, and found them hard to widen again. That was not repeated.
 
+With TLS for clients and replication, 2 GiB and data at 80%, a compaction peaked at 87%, the unfinished flood at 92%, a full copy and a logger at 93%, and a gateway at 94%.
+
+On a quiet machine, with 4 GiB and values of about 8 KB, three alternating runs gave these. The flood that reads nothing did not end within the new code's 75 s, most of which went into filling.
+
+| Strain | 55b1dd88, data at 50% | The budget, 80% |
+| --- | --- | --- |
+| Filled | 56% | 86% |
+| A full copy under writes | 62% | 91% |
+| A restart under writes | 59 to 60% | 89 to 90% |
+| 10,000 clients that finish no request | 78 to 84% | 93 to 94%, with no write refused |
+| 10,000 clients that read nothing | 119 to 285% | |
+
+Filling took 6.6 to 7.2 ms for each 500 KB, where it had taken 4.8 to 5.4 for a smaller shard. The cause was not looked for.
+In 300 seeds of the simulator, with the backlog's limit swinging between a quarter and the whole every 137 ms, none failed.
+
 ## What went wrong
 
 - **Slack stayed at 7% of the node after churn**, though collections now moved. A stream's index is a library's tree, and each of its nodes kept a slab. Such nodes now come from jemalloc, and slack fell from 77 MB to 10.
