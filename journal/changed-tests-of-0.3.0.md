@@ -70,7 +70,7 @@ These came with loggers, shedding, the coordinator and the work on large shards.
 
 ## The changes after 55b1dd88
 
-These came with the memory budget, recycled log files, the feed of changes and the Helm chart. A model reviewer, which wrote none of them, read them up to 43d09fc3. It undid the change to the three loads, and ran those tests.
+These came with the memory budget, recycled log files, the feed of changes and the Helm chart. A model reviewer, which wrote none of them, read them up to d69c0a80. It undid the change to the three loads, and ran those tests.
 The other verdicts come from reading. No broken switch and no row of `models/check` was deleted.
 
 ### Eased, and partly restored
@@ -89,8 +89,8 @@ Idle connections and queued requests are tested again, but the backlog is a twen
 - **The tests in which all pods go and one stays pending** may now run `recover`, if the missing pod was one of fewer than three in-sync copies. They used to demand service with no operator, and failed once.
   Only the case that first freezes every pod still demands it. The product was not mended, and the known issues list the gap. The old demand would fail by chance, so it was not restored.
 - **Floods must now retry, or repeat their reads,** in `test_overload.py` and in the scheduler's tests. `AFloodLeavesNineTenthsUseful...` has hot reads in place of any request. So no test shows that writes which are never retried are answered in time under overload.
-  By design those are now a loader's, and are only slowed. Nobody had listed this.
-- **Two tests of `Pressure`** allow 750 ms before a client is judged, where they allowed 200 ms. They still demand the exact moment. Nobody had listed this either.
+  By design those are now a loader's, and are only slowed. With retries in place of hot reads, that test missed its limit for recovery, by its author's account.
+- **Two tests of `Pressure`** allow 750 ms before a client is judged, where they allowed 200 ms. They still demand the exact moment.
 - **`test_clients_that_cannot_move_yet...`** uses a tagged channel, so it no longer checks the count of `PUBLISH` across shards. That count waits only 200 ms for another shard.
 
 ### Wrong or outdated, and fairly replaced
@@ -106,4 +106,4 @@ Idle connections and queued requests are tested again, but the backlog is a twen
 ### Stricter
 
 - The floods of `test_overload.py` have 8 connections again, and the loaders that must not be shed have 32 in place of 12. Two paced loaders now run amid a flood.
-- The gateway's simulator forbids a refusal during an outage that follows a flood.
+- The gateway's simulator forbids a refusal during an outage that follows a flood. That new plot changes which plot each seed draws.
