@@ -38,3 +38,15 @@ Two other answers to the frayed end were not built. An end mark after each write
 ## Tests
 
 `models/segment.pml`; the stories for `N2_stale_block` and `F4_blank_end`; `RecyclingTest` in `tests/unit/storage/store_test.cpp`; and the drill `busy-power-cut`, whose drives have 512-byte sectors and whose nodes had over 60 spares between them.
+
+## Figures
+
+`bench/compare disk-bytes --keys 250000` counts all that a node's process writes over whole cycles of compaction. Each figure is one run, with both releases at once on an overloaded machine.
+Syncs were therefore fewer than usual, and snapshots a larger share.
+
+| Physical sectors | 0.2.1, bytes for an operation | 36a56584 | Share | Aim |
+| --- | --- | --- | --- | --- |
+| 4 KiB | 710 | 391 | 0.55 | 0.5, missed |
+| 512 bytes, on a loop device | 293 | 115 | 0.39 | 0.3, missed |
+
+No two of this release's 13 compactions in those runs were seen to overlap. Two of 0.2.1's 15 were.

@@ -5,6 +5,15 @@
 #include "base/testing.h"
 
 namespace quorate::replication {
+namespace {
+
+// If so many commands came during a round, the next one waits this long for the clients that it released.
+constexpr unsigned kCrowdOfPipelines = 32;
+constexpr Duration kClientsReturnWithin = 150us;
+// A slow disk delays a read by no more than this.
+constexpr Duration kLongestRide = 2ms;
+
+}  // namespace
 
 Rounds::Rounds(Context& context, Instant now)
     : context_(context),
@@ -58,8 +67,7 @@ bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
   if (now < seal_at()) return false;
   const bool empty = copy.end() == sealed_end_;
-  const bool heartbeat =
-      !wanted_ || (committed_ < sealed() && now >= sealed_at_ + context_.timing().heartbeat);
+  const bool heartbeat = !wanted_ || (committed_ < sealed() && now >= heartbeat_at());
   // Reads go on while a disk hangs, and their rounds must not pile up.
   if (empty && last_empty_ == sealed() && confirmed_ == sealed() && uncommitted_.size() > 1)
     uncommitted_.pop_back();
@@ -68,6 +76,7 @@ bool Rounds::seal(Instant now) {
   ++context_.counters.rounds;
   if (needs_sync()) must_sync_ = copy.end();
   if (std::exchange(urgent_, false) || heartbeat || leisurely() || !needs_sync()) last_urgent_ = sealed();
+  if (std::exchange(riding_, false)) last_riding_ = sealed();
   if (empty) last_empty_ = sealed();
   if (std::exchange(wanted_, false)) last_wanted_ = sealed();
   crowd_ = 0;
@@ -76,16 +85,22 @@ bool Rounds::seal(Instant now) {
   return true;
 }
 
+Instant Rounds::heartbeat_at() const {
+  return sealed_at_ + (has_riders() ? kLongestRide : context_.timing().heartbeat);
+}
+
 Instant Rounds::seal_at() const {
   const Options& options = context_.options;
   const std::uint64_t in_flight = sealed().value - confirmed_.value;
   // The rounds in flight may be waiting for a sync, and a read must not queue behind them.
   const bool overtakes = last_urgent_ <= confirmed_;
-  const Instant heartbeat = overtakes ? sealed_at_ + options.timing.heartbeat : kNever;
+  const Instant heartbeat = overtakes ? heartbeat_at() : kNever;
   if (!wanted_) return heartbeat;
   if (context_.pause) return sealed_at_;  // No more commands will join it.
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
   const bool full = bytes >= options.frame_bytes;
+  if (gathers_pipelines() && committed_ == sealed() && crowd_ >= kCrowdOfPipelines && !full)
+    return committed_at_ + kClientsReturnWithin;
   const bool hurried = (urgent_ || leisurely()) && overtakes;
   // A disk takes one write at a time. So where followers are near, a round gains nothing by leaving during a
   // sync.
@@ -106,6 +121,7 @@ Instant Rounds::rests_until() const {
 }
 
 Instant Rounds::due() const {
+  if (has_riders()) return seal_at();
   // Where rounds are quick an acknowledgement comes first, and a timer would be set for nothing.
   const bool answer_comes = last_urgent_ > confirmed_ || (confirmed_ < sealed() && wanted_ && !urgent_);
   return answer_comes && context_.pace == 0us && round_time_ <= 2 * context_.options.round_gap ? kNever
@@ -124,7 +140,7 @@ void Rounds::confirm(Round acknowledged, Offset synced, Instant now) {
   const Stream& stream = context_.copy.stream();
   const Progress before{confirmed_, stream.commit};
   advance_confirmed(QUORATE_BROKEN("S1_async") ? sealed() : acknowledged, now);
-  advance_commit(synced);
+  advance_commit(synced, now);
   if (confirmed_ == before.confirmed && stream.commit == before.durable) return;
   context_.copy.apply_committed();  // Only the tenure's opening entry can be waiting.
   context_.host.release({confirmed_, stream.commit});
@@ -139,12 +155,13 @@ void Rounds::advance_confirmed(Round acknowledged, Instant now) {
   if (latest.at >= stalled_at_) readable_until_ = now + context_.timing().fresh_for;
 }
 
-void Rounds::advance_commit(Offset synced) {
+void Rounds::advance_commit(Offset synced, Instant now) {
   for (; !uncommitted_.empty(); uncommitted_.pop_front()) {
     const Sealed& oldest = uncommitted_.front();
     const bool unsynced = oldest.needs_sync && oldest.end > synced && !QUORATE_BROKEN("S14_ack_before_log");
     if (oldest.round > confirmed_ || unsynced || !logged(oldest)) break;
     committed_ = oldest.round;
+    committed_at_ = now;
     committed_time_ = oldest.time;
     context_.copy.commit(oldest.end);
     if (oldest.at >= stalled_at_) writable_until_ = readable_until_;

@@ -23,7 +23,7 @@ class Rounds {
   // As ShardCopy::awaited.
   void awaited(const Barrier& barrier) {
     if (barrier.round <= sealed()) return;
-    urgent_ |= barrier.durable <= sealed_end_;
+    (reads_ride_with_writes() ? riding_ : urgent_) |= barrier.durable <= sealed_end_;
     write_share_.note(barrier.durable > sealed_end_);
   }
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
@@ -80,11 +80,20 @@ class Rounds {
   bool needs_sync() const {
     return context_.view->ack_after == AckAfter::kDisk || context_.view->in_sync.size() == 1;
   }
+  bool gathers_pipelines() const {
+    return context_.options.gather_pipelines && context_.pace == 0us && needs_sync();
+  }
+  // A round for a few readers would split the clients into groups that each need their own syncs.
+  bool reads_ride_with_writes() const {
+    return gathers_pipelines() && !write_share_.under(1 - context_.options.few_writes);
+  }
+  bool has_riders() const { return riding_ || last_riding_ > confirmed_; }
+  Instant heartbeat_at() const;
   Instant seal_at() const;
   LogMark log_reach(const Sealed& sealed) const;
   bool logged(const Sealed& sealed) const;
   void advance_confirmed(Round acknowledged, Instant now);
-  void advance_commit(Offset synced);
+  void advance_commit(Offset synced, Instant now);
 
   Context& context_;
   RecentWrites recent_writes_;
@@ -92,15 +101,18 @@ class Rounds {
   std::deque<Sealed> uncommitted_;  // Their rounds are consecutive, but for confirmed ones that had no bytes.
   bool wanted_ = true;
   bool urgent_ = false;  // As last_urgent(), of the open round.
+  bool riding_ = false;  // A read waits for the open round, and has not made it urgent.
   unsigned crowd_ = 0;   // Commands that came while the last round was in flight.
   Offset sealed_end_;
   Instant sealed_at_;
   Offset must_sync_;
   Round last_urgent_;
+  Round last_riding_;
   Round last_wanted_;  // It was no mere heartbeat.
   Round last_empty_;
   Round confirmed_;
   Round committed_;
+  Instant committed_at_{};
   feed::Millis committed_time_ = 0;
   feed::Millis marked_time_ = 0;
   bool followed_ = context_.copy.stream().marks.followed();

@@ -81,6 +81,9 @@ constexpr Setting kSettings[] = {
     {"restart-wait", Time{&S::restart_wait, 0ms}, "20s",
      "After a power cut or a stop, how long nodes whose folders prove themselves wait for silent nodes "
      "before they go on without them."},
+    {"gather-pipelines", Switch{&S::gather_pipelines}, "no",
+     "Busy clients that wait for their replies share fewer syncs. That saves processor time, but they get "
+     "less throughput, and a read may wait 2 ms for other clients' writes."},
     {"log-first", Switch{&S::log_first}, "yes",
      "A shard that is down to one full copy takes writes as soon as a second node syncs them. With `no`, it "
      "refuses them until that node has a full copy. The setting of the last copy's node decides."},
