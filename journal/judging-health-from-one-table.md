@@ -24,6 +24,21 @@ Any change reshuffles a seed's schedule, and with nine seeds about 40 rows look 
 Five were level or better. A replica with blocked TCP amid stalls had a worst case of 3.7 s against 1.7, and three healthy drops against none. Two of those were FAILs of a stalled host, and the third was not traced. Rare stalls of hosts cost 376 copies against 347.
 The peak's noise cost 23 against 13, of which 19 against 11 came from the unchanged rule for silence. So "no row is worse" is not shown.
 
+Those three rows later ran with 90 seeds from 100 on, and with the same noise for every build.
+
+| Row, with 8 ms to send a packet again | Before the table | With it | After the fixes below |
+| --- | --- | --- | --- |
+| Blocked TCP to a replica amid stalls: the worst time, and healthy drops | 4,301 ms, 7 | 3,836 ms, 6 | 3,836 ms, 5, before the last fix |
+| Rare stalls of hosts: copies dropped | 719 | 740 | 703 |
+| The peak: copies dropped | 40 | 46 | 44 |
+
+The fixes are those of [brief stalls](bug-brief-stalls-hide-a-sick-machine.md), and one more. The answers that a stall had held up overtook each other, and their passing gaps counted as lost echoes.
+The peak is still worse: 125 against 94 in 250 further seeds, before that fix. Nearly all of those copies go as the noise begins, most of them for a silence of 50 to 100 ms. That rule is unchanged, and the cause was not found.
+Dropping a follower for its echoes only once they are proved lost gave 36, but a capped replica then stayed for up to 1.6 s in place of 0.45 s.
+
+The fixes for brief stalls made 64 of the card's 450 rows better and 8 worse, by nine seeds. A median counted if it moved by a tenth, a worst case by a fifth, and drops by one.
+One of the eight ran again after a further fix: 1% loss everywhere, with 200 ms to send a packet again, cost 12 copies against 9 in 30 seeds.
+
 ## What failed on the way
 
 | Try | What the scorecard showed |

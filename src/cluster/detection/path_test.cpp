@@ -79,7 +79,14 @@ bool PathTest::loses_far_more(Instant now) const {
     return static_cast<std::size_t>(std::ranges::count_if(
         echoes_, [&](const Echo& echo) { return echo.answered[path] == kNever && now - echo.sent > limit; }));
   };
-  return gaps(kSuspect) >= kGapsToConvict && 5 * lost(kSuspect) >= echoes_.size() &&
+  // The answers that a stall held up overtake each other, which leaves gaps for a moment.
+  const Duration moment = control_bar(now);
+  const auto just_released = [&](const Echo& echo) {
+    return echo.answered[kSuspect] != kNever && echo.answered[kSuspect] > now - moment &&
+           echo.wait(kSuspect, now) > moment;
+  };
+  const auto passing = static_cast<std::size_t>(std::ranges::count_if(echoes_, just_released));
+  return gaps(kSuspect) >= kGapsToConvict + passing && 5 * lost(kSuspect) >= echoes_.size() &&
          lost(kSuspect) >= kLossesToConvict + kOdds * lost(kControl);
 }
 

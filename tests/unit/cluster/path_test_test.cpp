@@ -99,5 +99,14 @@ TEST(PathTest, StallsThatAreSeldomOrSharedAreNoStutter) {
   EXPECT_NE(examine(stalls(80ms, 100ms), stalls(60ms, 110ms), kFloorAmidNoise), kWorse);
 }
 
+TEST(PathTest, AnswersThatOvertakeEachOtherAfterAStallAreNoLosses) {
+  PathTest test(5ms, 100ms);
+  Instant now{1s};
+  for (; test.sent() < 40; now += kEvery) test.answered(PathTest::kControl, test.send(now), now + 300us);
+  for (std::size_t number = 1; number < 40; number += 2) test.answered(PathTest::kSuspect, number, now);
+  EXPECT_EQ(test.judge(now + 1ms), kOpen);
+  EXPECT_EQ(test.judge(now + 1s), kWorse);
+}
+
 }  // namespace
 }  // namespace quorate::cluster
