@@ -31,3 +31,9 @@ The counts are healthy copies dropped in 18 seeds of the scorecard's rows of noi
 | A young tenure's tail is the better of its first two seconds, not the worse | The peak on shared hosts: 2 → 7, all as the noise began | Left as it was, since the new rules need no tail |
 
 The scorecard's noise used to draw from the simulator's one stream of random numbers, so any change gave every row other noise, and about a fifth of the rows looked worse. It now has a stream of its own.
+
+## The drills before and after
+
+Both builds ran `tests/drills` twice, at the same time, at a load average of 130 to 320 on 32 cores. Before, 8 tests of 140 failed and two more met the known issue. The five tests of broken servers were left out there.
+After, all 150 passed. An earlier build with these fixes passed 299 of 300. That failure was the test's own: it did not know a node's words for a log whose whole end is lost.
+The shares of the drill's relay and of the rules in that gain are not known. In 48 sick drills, where sound shards' writes often took 13 to 43 ms, no node needed more than 0.55 of its limit.
