@@ -21,9 +21,7 @@ constexpr Duration kHiddenAfter = 400ms;
 constexpr Duration kLongestWaitInDoubt = 2s;
 constexpr std::uint64_t kStreamBlock = 4096;
 
-}  // namespace
-
-// A stream may be cut after any line.
+// A guess that needs no parsing. A stream may be cut after any line.
 bool ends_with_request(std::string_view input) {
   constexpr std::size_t kLongestHeader = 14;
   if (!input.ends_with("\r\n")) return false;
@@ -31,6 +29,8 @@ bool ends_with_request(std::string_view input) {
   const std::size_t mark = input.find_last_not_of("0123456789", input.size() - 3);
   return mark == std::string_view::npos || (input[mark] != '$' && input[mark] != '*');
 }
+
+}  // namespace
 
 void Pressure::note_input(const Input& input, Instant now) {
   if (now > heard_at_ + kForgetPushesAfter) longest_backlog_ = pushes_ = 0;
@@ -91,8 +91,8 @@ bool Pressure::is_hidden(Instant now) const {
 }
 
 bool Pressure::is_suspect(Instant now) const {
-  const bool pushes =
-      served_at_ < open_until_ || (pushes_ >= kPushesOfSuspect && now < pushed_at_ + kSuspectFor);
+  const bool goes_on = served_at_ < open_until_ && (overflows() || now < pushed_at_ + kForgetPushesAfter);
+  const bool pushes = goes_on || (pushes_ >= kPushesOfSuspect && now < pushed_at_ + kSuspectFor);
   return is_flood() || (pushes && now < served_at_ + kLongestWaitInDoubt);
 }
 

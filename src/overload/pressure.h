@@ -18,9 +18,6 @@ namespace quorate::overload {
 // With this much of a client's input waiting, its socket is left unread.
 inline constexpr std::size_t kReadAhead = 1 << 20;
 
-// A guess that needs no parsing.
-bool ends_with_request(std::string_view input);
-
 class Pressure {
  public:
   struct Input {

@@ -47,9 +47,8 @@ void Resends::scan(InputClaim& claim, std::string_view user, std::string_view un
   const bool is_judged = claim.pressure.is_flood();
   const bool is_last_look =
       unread.size() > kReadAhead && claim.is_waiting() && claim.pressure.is_suspect(now);
-  const bool pushed =
-      !is_judged && claim.is_heavy() &&
-      (is_last_look || (claim.pressure.grew_at() == now && now >= claim.since + kSetAsideAfter));
+  const bool falls_behind = claim.pressure.grew_at() == now && now >= claim.since + kSetAsideAfter;
+  const bool pushed = !is_judged && (is_last_look || falls_behind);
   if (!pushed && pushed_.empty()) return;
   Cursor& cursor = claim.cursor;
   // It is read no further, so it gives no more samples.
@@ -76,7 +75,9 @@ void Resends::scan(InputClaim& claim, std::string_view user, std::string_view un
     if (!is_judged && now >= cursor.next_sample_at_ && size() < kMostSamples)
       sample(claim, fingerprint, is_read, pushed, now);
   }
-  if (left < 0 && ends_with_request(unread)) cursor.scanned_ += unread.size();
+  // It goes on at what looks like the last request. A wrong guess ends when the client is served that far.
+  if (const std::size_t last = left < 0 ? unread.rfind("\r\n*") : unread.npos; last != unread.npos)
+    cursor.scanned_ += last + 2;
 }
 
 void Resends::sample(InputClaim& claim, std::uint64_t fingerprint, bool is_read, bool pushed, Instant now) {

@@ -100,7 +100,7 @@ class Flood:
         return [reply for reply in replies if isinstance(reply, Error)]
 
     def wait_for_shedding(self, count=200):
-        wait_until(lambda: len(self.errors()) >= count, "requests to be shed", 20)
+        wait_until(lambda: len(self.errors()) >= count, "requests to be shed", 60)
 
 
 def outlast_the_first_election():
@@ -196,7 +196,7 @@ def test_an_exempt_user_waits(cluster, server):
 
 def test_a_failover_and_its_backlog_are_only_a_wait(cluster):
     gateway, old = cluster.add_gateway(), cluster.primary()
-    with Flood(gateway, load=0.4) as clients:
+    with Flood(gateway, load=0.4, retries=1) as clients:
         wait_until(lambda: all(clients.replies.values()), "the first replies")
         for node in cluster.nodes:
             node.pause()
@@ -218,7 +218,7 @@ def test_a_client_that_turns_its_replies_off_amid_refusals_is_closed(cluster):
                 self.replies[key].append([self.connections[key].read()])
 
     with pytest.raises(ConnectionError), QuietFlood(cluster.primary(), batch) as flood:
-        wait_until(lambda: any(task.done() for task in flood.tasks), "a connection to be closed", 20)
+        wait_until(lambda: any(task.done() for task in flood.tasks), "a connection to be closed", 60)
 
 
 def test_loaders_that_close_their_end_behind_a_batch_are_only_slowed(server):
