@@ -47,3 +47,6 @@ These are single runs on three busy cores.
 | Gateway, large, 3 | 0.68 to 0.80 | 0.72 to 0.83 | 1.7 to 2.5 | 1.9 to 2.2 | 52 to 84 | 103 to 130 |
 | Gateway, cheap, 1.5 | 0.81 to 0.94 | 0.63 to 0.89 | 0.6 to 1.2 | 0.8 to 1.3 | 25 to 32 | 28 to 34 |
 | Gateway, pools, 1.5 | 0.96 to 1.13 | 0.82 to 1.15 | 0 | 1.6 to 2.2 | 24, and twice 1,000 | 17 to 36 |
+
+The direct cheap flood got worse. Since those runs, the search for twins has been bounded, pools' queues have been cut to a quarter, and connections are sampled before they are heavy:
+a trace showed 60 of 64 connections unjudged, because they had filled the read-ahead first. The table has not been measured again.
