@@ -26,6 +26,12 @@ def node_command(settings: Mapping[str, object], seeds: Iterable[str], program: 
     return [program, "node", *flags(settings), *(word for seed in seeds for word in ("--join", seed))]
 
 
+def automatic_maxmemory(nodes: int) -> float:
+    """The most that each of so many nodes on this machine may choose."""
+    share = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / nodes
+    return share * (0.8 if share >= 3584 << 20 else 0.5)
+
+
 def operator_proof(key: str, challenge: str) -> str:
     return hmac.new(f"quorate operator:{key}".encode(), challenge.encode(), "sha256").hexdigest()[:32]
 

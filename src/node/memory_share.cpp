@@ -18,9 +18,11 @@ constexpr std::uint64_t kFitsPercent = 80;
 // A full shard's last write passes its limit a little.
 constexpr std::uint64_t kFullPercent = 105;
 
-std::uint64_t maxmemory_among(unsigned nodes) { return automatic_size("maxmemory", memory_allowed(nodes)); }
-
 }  // namespace
+
+std::uint64_t MemoryShare::maxmemory_among(unsigned nodes) const {
+  return automatic_size(settings_, "maxmemory", memory_allowed(nodes));
+}
 
 bool MemoryShare::recount_running(Instant now) {
   if (!settings_.automatic.contains("maxmemory")) return std::exchange(running_, 0) != 0;
@@ -42,12 +44,16 @@ bool MemoryShare::recount_running(Instant now) {
 
 bool MemoryShare::follow(const cluster::Routing& routing, bool leading, Instant now) {
   const bool recounted = recount_running(now);
-  if (!recounted && routing.nodes.size() == nodes_ && leading == leading_ && now < measure_at_) return false;
+  const bool budgets = routing.level >= kThirdProtocolLevel;
+  const bool same_level = std::exchange(settings_.all_keep_budgets, budgets) == budgets;
+  if (!recounted && same_level && routing.nodes.size() == nodes_ && leading == leading_ && now < measure_at_)
+    return false;
   nodes_ = routing.nodes.size();
   measure_at_ = now + kMeasureEvery;
   const unsigned sharers =
       std::max(running_, cluster::nodes_on_machine(routing.nodes, routing.nodes[routing.self]));
-  const auto holds_over = [used = keyspace::Keyspace::used_bytes()](std::uint64_t percent, unsigned nodes) {
+  const auto holds_over = [this, used = keyspace::Keyspace::used_bytes()](std::uint64_t percent,
+                                                                          unsigned nodes) {
     return used > maxmemory_among(nodes) / 100 * percent;
   };
   if (counted_ > sharers || !holds_over(kFitsPercent, sharers)) counted_ = sharers;

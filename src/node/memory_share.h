@@ -19,6 +19,7 @@ class MemoryShare {
   bool follow(const cluster::Routing& routing, bool leading, Instant now);
 
  private:
+  std::uint64_t maxmemory_among(unsigned nodes) const;
   bool recount_running(Instant now);
 
   Settings& settings_;

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
+from harness.node import automatic_maxmemory
 
 RELEASED = Path(__file__).parents[1] / "fixtures"
 
@@ -159,12 +160,11 @@ def test_a_ring_folder_that_would_outlive_a_power_cut_is_refused(make_cluster):
 
 def test_nodes_on_one_machine_divide_its_memory(make_cluster):
     cluster = make_cluster(shards=1)
-    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    assert 0 < sum(int(node.info()["maxmemory"]) for node in cluster.nodes) <= machine / 2
+    assert 0 < sum(int(node.info()["maxmemory"]) for node in cluster.nodes) <= 3 * automatic_maxmemory(3)
     assert cluster.nodes[0].call("CONFIG", "SET", "maxmemory", "1gb") == "OK"
     cluster.add_node()
     cluster.wait_healthy()
-    wait_until(lambda: int(cluster.nodes[1].info()["maxmemory"]) <= machine / 8, "a fourth share")
+    wait_until(lambda: int(cluster.nodes[1].info()["maxmemory"]) <= automatic_maxmemory(4), "a fourth share")
     assert int(cluster.nodes[0].info()["maxmemory"]) == 1 << 30
 
 

@@ -5,6 +5,7 @@ import os
 
 import pytest
 from harness import wait_until
+from harness.node import automatic_maxmemory
 
 MACHINE = 192 << 20
 
@@ -13,13 +14,17 @@ def limit(node):
     return int(node.info()["maxmemory"])
 
 
+def control_group(folder, size):
+    (folder / "groups/memory").mkdir(parents=True)
+    for name in "memory.max", "memory/memory.limit_in_bytes":
+        (folder / "groups" / name).write_text(str(size))
+    return folder / "groups"
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("replicas", [0, 2])
 def test_a_new_neighbour_does_not_take_memory_that_is_in_use(make_cluster, with_mount, folder, replicas):
-    groups = folder / "groups"
-    (groups / "memory").mkdir(parents=True)
-    for name in "memory.max", "memory/memory.limit_in_bytes":
-        (groups / name).write_text(str(MACHINE))
+    groups = control_group(folder, MACHINE)
     cluster = make_cluster(shards=1, replicas=replicas, start=False)
 
     def start(nodes):
@@ -60,12 +65,18 @@ def test_a_new_neighbour_does_not_take_memory_that_is_in_use(make_cluster, with_
     wait_until(lambda: limit(cluster.primary()) < before * 0.7, "the limit to fall once the data fits")
 
 
+@pytest.mark.parametrize(("share", "percent"), [(3583 << 20, 50), (3584 << 20, 80)])
+def test_data_may_take_most_of_a_large_share(make_cluster, with_mount, folder, share, percent):
+    cluster = make_cluster(shards=1, replicas=0, start=False)
+    cluster.nodes[0].wrapper = with_mount(f"--bind {control_group(folder, share)} /sys/fs/cgroup")
+    cluster.start()
+    cluster.create(1, 0)
+    wait_until(lambda: limit(cluster.nodes[0]) == share // 100 * percent, "the limit")
+
+
 def test_a_tool_in_a_nodes_container_takes_no_share(make_cluster, with_mount, folder):
     cluster = make_cluster(shards=2, replicas=0)
-    gateway, node, groups = cluster.add_gateway(), cluster.nodes[1], folder / "groups"
-    (groups / "memory").mkdir(parents=True)
-    for name in "memory.max", "memory/memory.limit_in_bytes":
-        (groups / name).write_text(str(MACHINE))
+    gateway, node, groups = cluster.add_gateway(), cluster.nodes[1], control_group(folder, MACHINE)
     (groups / "memory/cgroup.procs").write_text(f"self\n{gateway.pid}\n")
     node.wrapper = with_mount(f"--bind {groups} /sys/fs/cgroup")
     node.restart()
@@ -74,11 +85,13 @@ def test_a_tool_in_a_nodes_container_takes_no_share(make_cluster, with_mount, fo
 
 
 def test_clusters_on_one_machine_share_its_memory(make_cluster):
-    half = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2
     first = make_cluster(shards=2, replicas=0)
     second = make_cluster(shards=1, replicas=0, ring_folder=first.ring_folder)
     fixed = make_cluster(shards=1, replicas=0, ring_folder=first.ring_folder, maxmemory="40%")
-    wait_until(lambda: all(limit(node) <= half / 4 for node in first.nodes + second.nodes), "four shares")
+    wait_until(
+        lambda: all(limit(node) <= automatic_maxmemory(4) for node in first.nodes + second.nodes),
+        "four shares",
+    )
     among_four = limit(first.nodes[0])
     for cluster in first, second, fixed:
         wait_until(lambda c=cluster: "Nothing is wrong" in c.run("status", c.address, check=False).stdout)

@@ -35,6 +35,8 @@ std::vector<std::string> differing_settings(const Map& map) {
     const std::uint64_t low = value(*least), high = value(*greatest);
     if (high - low <= high / 100 * percent_allowed) return;
     if (name == "maxmemory" && !(share_is_current(map, *least) && share_is_current(map, *greatest))) return;
+    // An automatic one rises from 50% to 80% with the protocol's level, and that news takes a while too.
+    if (name == "maxmemory" && low % 50 == 0 && low / 50 * 80 == high) return;
     differences.push_back(fmt::format("nodes differ in {}: it is {} at {}, and {} at {}", name, show(low),
                                       least->address.text(), show(high), greatest->address.text()));
   };

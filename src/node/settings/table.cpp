@@ -104,8 +104,8 @@ constexpr Setting kSettings[] = {
     {"read-only", Switch{&S::read_only}, "no",
      "Whether every write is refused, as after a migration's cut-over.", kLive},
     {"maxmemory", Bytes{&S::maxmemory, 0, 50}, "auto",
-     "With this much data, commands that add more get OOM. `auto` is half of the node's share of the memory, "
-     "and 0 is no limit.",
+     "With this much data, commands that add more get OOM. `auto` is 80% of the node's share of the memory, "
+     "or half if that is under 3.5 GiB, and 0 is no limit.",
      kLive},
     {"evictable-keys", Text{&S::evictable_keys, without_list_commas}, "",
      "Patterns, separated by spaces, of keys that a full shard may delete to make room, if they have an "
