@@ -50,6 +50,8 @@ On a quiet machine, with 4 GiB and values of about 8 KB, three alternating runs 
 Filling took 6.6 to 7.2 ms for each 500 KB, where it had taken 4.8 to 5.4 for a smaller shard. The cause was not looked for.
 In 300 seeds of the simulator, with the backlog's limit swinging between a quarter and the whole every 137 ms, none failed.
 
+The default rose to 80% after [a run under a real limit](real-machines-for-0.3.0.md).
+
 ## What went wrong
 
 - **Slack stayed at 7% of the node after churn**, though collections now moved. A stream's index is a library's tree, and each of its nodes kept a slab. Such nodes now come from jemalloc, and slack fell from 77 MB to 10.

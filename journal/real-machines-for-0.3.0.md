@@ -67,6 +67,19 @@ The cuts' figures are upper bounds, since a fault in `bench/fleet` lost the reco
 
 The default may rise only after a run under a limit that really kills, and the development machine has no control groups to give. **Does a full node on a machine of 4 GiB live through churn, a compaction, a full copy, a restart and floods of clients, with and without TLS?** That takes three machines of one core, and one for the load.
 
+It does. Three machines of one core and 3,983 MiB each held 3,187 MiB of data, in one run of `bench/memory`. The kernel killed nothing, no answer was wrong, and the copies ended up identical. So the default rose.
+Peaks count all that the machine could not give to a program, of which 370 to 480 MiB was not the node's.
+
+| Strain | The worst machine's peak | A calm client's writes |
+| --- | --- | --- |
+| Churn, a compaction, a full copy, and a restart of all three | About 92% | None was refused below `maxmemory` |
+| 10,000 clients that read nothing, at the primary and then at a replica | 98.2% | 30 of 60 got `OOM` |
+| As many that finish no request | 98.5% | All 60 did |
+| 3,000 of each kind, with TLS | No higher | None of 60 did, and 30 of 60 |
+
+So on a machine this small, a flood costs other clients their writes while it lasts. The machine's other uses left a room of 90 to 250 MiB, and clients are always allowed 124 MiB for buffers and as much for connections.
+A full copy with TLS was not run here.
+
 ## 5. The same 1,540 nodes, after the mends
 
 The second question's runs led to three changes: no wait of 300 ms for a copy that was already the last replica, fewer drops of noisy hosts, and a coordinator outside a silent zone. A step is kept only if real machines agree, and one machine has none of that noise. **Do they shorten the outage at 1,540 nodes, and what does a zone's loss cost clients?** That takes the same 77 servers, a prober on a machine of its own, and two observers.
