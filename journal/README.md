@@ -74,6 +74,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [overload](overload.md) | Share time among users, and shed open loops |
 | [io-threads](io-threads.md) | Let other threads make the system calls |
 | [connection-storms](connection-storms.md) | Shake hands on other threads, latest first |
+- [What a round costs in pipelines of 8](cost-of-a-round.md)
 
 ## Storage and restarts
 
@@ -130,6 +131,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [gateway-detours](gateway-detours.md) | Go around a blocked path through another node |
 | [gateway-pace](gateway-pace.md) | Gather the requests of a gateway's clients |
 - [The order of a gateway's requests behind OOM](order-behind-oom.md)
+- [Shedding only clients that ask again](shedding-on-evidence.md)
+- [A user's clients go in the order in which they came](turns-in-order.md)
 
 ## Tools and operations
 
@@ -357,3 +360,4 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [disk-only-copy](prototypes/disk-only-copy.patch)
 - [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
 - [held-bulletins](prototypes/held-bulletins.patch)
+- [round-cost-switches](prototypes/round-cost-switches.patch)

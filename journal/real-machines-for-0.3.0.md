@@ -83,3 +83,22 @@ A full copy with TLS was not run here.
 ## 5. The same 1,540 nodes, after the mends
 
 The second question's runs led to three changes: no wait of 300 ms for a copy that was already the last replica, fewer drops of noisy hosts, and a coordinator outside a silent zone. A step is kept only if real machines agree, and one machine has none of that noise. **Do they shorten the outage at 1,540 nodes, and what does a zone's loss cost clients?** That takes the same 77 servers, a prober on a machine of its own, and two observers.
+
+**They did not agree, and a zone's loss cost seconds.** These were other machines than before, so the two runs' figures cannot be compared, and each mend's own share is unknown. Six of the 77 lost 40 to 62% of their time to other tenants. Beside the prober ran 500 ops/s and the history check. The figures are the prober's longest gaps, in ms, with faults 18 s apart.
+
+| Build | With no fault | A rack killed | A rack paused | `create` |
+| --- | --- | --- | --- | --- |
+| b57b10e3 | 286 | 1,027, 651, 810, 1,182, 1,737 | 907, 1,162, 728, 1,727, 1,484 | 26 s |
+| 119f35b, on the same machines | 1,080 | 1,450, 1,335, 767 | 1,136, 2,560, 1,721 | 20 s |
+
+A kill's figure covers the rack's return too. The history check passed on b57b10e3, and its own clients' longest outage was 5.8 s. Eight or nine healthy copies a second were still dropped as slow before the first fault, with either build.
+
+With b57b10e3 in three zones, `create` took 39 s, and the gap with no fault was 252 ms. Then:
+
+| Fault | The prober's longest gap | The nodes' events |
+| --- | --- | --- |
+| The first zone is paused for 4 s | 3,171 ms | Every take-over had ended by 631 ms |
+| The second is killed, and restarted after 4 s | 7,946 ms | |
+| The third is paused for 4 s | 7,853 ms | No FAIL until 2.7 s, and no take-over until the zone woke |
+
+**The history check failed that run on promise 5:** one slot took no write from its clients for 15.6 s. It found no lost write and no wrong answer.

@@ -21,8 +21,8 @@
 {{- end }}
 {{- end }}
 {{- with .Values.nodes }}
-{{- if and (not .settings.maxmemory) (lt (int (include "quorate.mebibytes" .disk)) (mul 3 (include "quorate.mebibytes" .memory))) }}
-{{- fail "nodes.disk must be three times nodes.memory or more, unless nodes.settings has a maxmemory" }}
+{{- if and (not .settings.maxmemory) (lt (mul 10 (include "quorate.mebibytes" .disk)) (mul 32 (include "quorate.mebibytes" .memory))) }}
+{{- fail "nodes.disk must be 3.2 times nodes.memory or more, unless nodes.settings has a maxmemory" }}
 {{- end }}
 {{- end }}
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (print $name "-node") }}
