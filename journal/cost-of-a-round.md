@@ -53,3 +53,14 @@ The runs with mixed sizes came after 6 s of load, so that logs had been compacte
 
 Fewer rounds are the only large gain, and they cost throughput, since the primary then runs no commands during a sync. So that is the setting `gather-pipelines`, which is off. Unlike the prototype, it lets a read wait 2 ms at most.
 Large blocks through io_uring gained 2% and cost 8% of the throughput, and were not kept. Less encrypting was a wrong guess: the profile gave it 3%, and it gained nothing.
+
+The setting as built, in three alternating runs of 1.5 s, which is too short for spares:
+
+| Row | Off | On | Valkey | Times Valkey, off and on | Throughput when on |
+| --- | --- | --- | --- | --- | --- |
+| `tollgate-p8` | 193, 183, 194 | 248, 199, 218 | 76, 63, 67 | 2.9, 3.3 | -20% |
+| `counters-p8` | 206, 187, 223 | 257, 221, 238 | 137, 121, 140 | 1.5, 1.7 | -18% |
+| `sessions-p8` | 194, 169, 204 | 248, 208, 229 | 161, 131, 150 | 1.3, 1.5 | -14% |
+| `cache-p8` | 200, 177, 206 | 298, 269, 294 | 216, 182, 224 | 0.93, 1.4 | -9% |
+| `values-mixed-p8` | 67, 64, 76 | 80, 65, 76 | 117, 108, 120 | 0.57, 0.65 | +2% |
+| `gateway-tollgate-p8` | 110, 97, 106 | 119, 102, 109 | 68, 69, 85 | 1.5, 1.6 | 0% |

@@ -50,3 +50,6 @@ Syncs were therefore fewer than usual, and snapshots a larger share.
 | 512 bytes, on a loop device | 293 | 115 | 0.39 | 0.3, missed |
 
 No two of this release's 13 compactions in those runs were seen to overlap. Two of 0.2.1's 15 were.
+
+On a quiet 32-core AMD EPYC virtual machine with sectors of 4 KiB, one run with `--keys 200000 --seconds 110` gave 1,104 bytes for 0.2.1 and 637 now. That is 0.58, so the aim is missed there too.
+The median latency was 1.05 and 1.07 ms, and neither release's compactions overlapped.

@@ -11,9 +11,9 @@ namespace quorate::replication {
 struct Options {
   AckAfter ack_after = AckAfter::kDisk;  // What the node asks for at first. The shard's record decides.
   bool log_first = true;  // A shard that this copy is left to lead alone takes writes through a logger (L1).
-  // Busy clients that wait for their replies share fewer, fuller rounds. In pipelines of 8 that gives about
-  // 40% more operations per CPU-second. It is off because the same clients get an eighth less throughput;
-  // turn it on where a machine's nodes are short of processor time. See journal/cost-of-a-round.md.
+  // Busy clients that wait for their replies share fewer, fuller rounds. Pipelines of small values then get
+  // 13 to 47% more operations per CPU-second. It is off because they also get up to a fifth less throughput.
+  // Turn it on where a machine's nodes are short of processor time. See journal/cost-of-a-round.md.
   bool gather_pipelines = false;
   Timing timing;
   Duration round_gap = 250us;     // While a round is in flight, commands gather this long for the next.
