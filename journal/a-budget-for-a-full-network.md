@@ -16,7 +16,7 @@ and answers about small changes of entries, 31,000 datagrams of examinations, an
 | A poll whose controls are silent backs off. A node past its budget watches no stranger | –, –, – | –, 4.5, 5.4 | 4.4, 5.7, 3.6 | 1.0, 2.1, 1.5 |
 | Suspicions of silence go to a sample first, and answers gather for longer | –, –, – | –, 4.0, 5.3 | 1.1, 5.3, 3.9 | 1.1, 1.8, 1.6 |
 
-All are kept. Ballots, answers to probes and the probes within a shard never wait.
+All are kept. The last row has since spared suspicions of a silent rack, because one starved coordinator could otherwise send a whole rack's checks the slow way. The table was not measured again. Ballots, answers to probes and the probes within a shard never wait.
 
 ## What remains
 

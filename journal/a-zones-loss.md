@@ -28,6 +28,28 @@ That wait keeps the last copy of a general crash from writing the others out. It
 
 What is given up: a shard that is already short when a general crash begins may come back only with its last copy's folder, or by `recover`.
 
+## Real servers afterwards
+
+1,540 nodes then ran on 77 other servers, and did worse. The median server lost 7% of its time to its host, and the worst 63%. About nine healthy copies a second were dropped as slow, and two primaries handed over, with no fault at all.
+
+| The prober's longest gap, ms | Before, on the first servers | After, on the second |
+| --- | --- | --- |
+| A rack killed | 707, 944, 638, 978, 643 | 1,027, 651, 810, 1,182, 1,737 |
+| A rack paused | 433 to 663 | 907, 1,162, 728, 1,727, 1,484 |
+
+The machines differ, so this neither shows nor rules out a regression. The events of the second run give this account, with times from the first suspicion.
+
+| Faults | What happened |
+| --- | --- |
+| All ten | No last take-over waited 300 ms to stand alone |
+| Three kills and two pauses | The last take-over came at 305 to 424 ms, and its first write by 490. The prober's longer gaps were not traced |
+| Two kills and one pause | A renewal was under way, since every hand-over changes the seats. No ballot passed until it ended, at 200 to 800 ms. The last take-overs came at 850, 558 and 1,028 |
+| Two pauses | No FAIL came for 300 to 400 ms. The cause is not known, since the coordinator logs nothing. A starved coordinator that had spent [its budget](a-budget-for-a-full-network.md) would have given those suspicions up, and no longer does |
+
+In the first three kills, over half of the FAILs came only after 200 ms. A first try goes to [a majority and a tenth](each-voters-own-evidence.md), so a sixth of those voters being slow is enough to cause that. This too is a guess.
+
+Three steps are worth trying next: fewer renewals while only hand-overs have changed the seats, a coordinator that is passed over when it is slow and not only when it is silent, and a first try that goes to every voter.
+
 ## The account at 1,500 nodes
 
 `perf` sampled one machine of 32 cores for 800 ms after a rack was killed. The outage was 1,013 ms under the profiler. Bus threads used 13.5 processor seconds, against about 3 at rest, and data threads and the prober 6.4.

@@ -118,8 +118,8 @@ bool Coordinator::is_hopeless(const Case& open) {
     return true;
   }
   // On a full network most silent nodes are healthy, and a sample finds that out for far less.
-  if (suspect && !open.question.accusation->refused && outbox_.is_rationed() &&
-      open.reported.size() <= open.refused.size())
+  if (suspect && !open.question.accusation->refused && !open.question.accusation->rack &&
+      outbox_.is_rationed() && open.reported.size() <= open.refused.size())
     return true;
   if (open.tries == 0 && !open.urgent) return false;
   const std::size_t refusals = open.refused.size();

@@ -13,8 +13,8 @@ constexpr std::size_t kSampleVerdict = 5;
 bool Suspicion::needs_sample() const {
   if (!outbox_.large_roll() || reports_.total() >= kSampleVerdict) return false;
   if (!grounds_.shard_peer) return true;
-  return !grounds_.refused &&
-         (sampling_ || outbox_.is_rationed() || canvass_.repeated() || (grounds_.wary && !grounds_.rack));
+  const bool wary = grounds_.wary || outbox_.is_rationed();
+  return !grounds_.refused && (sampling_ || canvass_.repeated() || (wary && !grounds_.rack));
 }
 
 void Suspicion::start_asking() {
