@@ -1,5 +1,7 @@
 #include "tools/backup/feed_client.h"
 
+#include <functional>
+
 #include "os/clock.h"
 
 namespace quorate::tools {
