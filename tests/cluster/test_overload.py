@@ -23,14 +23,8 @@ def slow_push(key, value):
 
 
 @pytest.fixture
-def timers():
-    """A stall of the test's machine must not bring other errors than shedding does."""
-    return {"hold_time": "30s", "evict_after": "30s", "node_timeout": "30s", "slow_margin": "10s"}
-
-
-@pytest.fixture
-def cluster(make_cluster, timers):
-    cluster = make_cluster(shards=1, **timers)
+def cluster(make_cluster):
+    cluster = make_cluster(shards=1)
     for node, user in itertools.product(cluster.nodes, USERS):
         assert node.call("ACL", "SETUSER", user, "on", ">secret", "~*", "&*", "+@all") == "OK"
     return cluster
@@ -143,7 +137,6 @@ def test_a_repeat_under_once_is_never_shed(cluster, server):
     assert {repeat for batches in flood.replies.values() for _, repeat in batches} == {1}
 
 
-@pytest.mark.parametrize("timers", [{}], ids=["defaults"])
 def test_only_the_flood_is_shed_and_status_names_its_shard_and_user(cluster, server):
     def light(user):
         with log_in(server, user) as client:
@@ -201,7 +194,6 @@ def test_an_exempt_user_waits(cluster, server):
         flood.wait_for_shedding()
 
 
-@pytest.mark.parametrize("timers", [{}], ids=["defaults"])
 def test_a_failover_and_its_backlog_are_only_a_wait(cluster):
     gateway, old = cluster.add_gateway(), cluster.primary()
     with Flood(gateway, load=0.4, retries=1) as clients:
