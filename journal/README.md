@@ -24,6 +24,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 - [A budget for a full network](a-budget-for-a-full-network.md)
 - [A zone's loss, and where a large failover's time goes](a-zones-loss.md)
 - [Each voter's own evidence](each-voters-own-evidence.md)
+- [A zone's loss on real servers](a-zones-loss-on-real-servers.md)
 
 ## Slow machines
 
@@ -361,3 +362,5 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
 - [held-bulletins](prototypes/held-bulletins.patch)
 - [round-cost-switches](prototypes/round-cost-switches.patch)
+- [standby](prototypes/standby.patch)
+- [zone-margin](prototypes/zone-margin.patch)

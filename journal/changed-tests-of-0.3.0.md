@@ -107,3 +107,26 @@ Idle connections and queued requests are tested again, but the backlog is a twen
 
 - The floods of `test_overload.py` have 8 connections again, and the loaders that must not be shed have 32 in place of 12. Two paced loaders now run amid a flood.
 - The gateway's simulator forbids a refusal during an outage that follows a flood. That new plot changes which plot each seed draws.
+
+## The last changes
+
+Another model reviewer, which wrote none of them, read the changes from d69c0a80 to 8e134da7, and the earlier reviewer's own two, acf49f5c and 88ad5d66. No test, broken switch or row of `models/check` was deleted.
+
+### Eased, and now restored
+
+- **Most tests in `test_overload.py` no longer have the default timers** (34e4acce). `hold-time`, `evict-after` and `node-timeout` are 30 s, and `slow-margin` is 10 s. On a machine at eight times its cores, the tests had failed with `INDOUBT` and with "cannot confirm that it still leads the shard".
+  That is a change of a fault test's timing after a failure, and the product was not mended. Those tests would now miss a flood that starves the primary's rounds for seconds.
+  One test of shedding keeps the defaults, and demands right answers for other clients, the same epoch and three copies. But no test there shows that, with the defaults, a flood gets no other error than shedding, or that 32 loaders get none.
+  With the defaults put back, the reviewer's three runs of the file passed all 42 cases at a load average of about 70 on 32 cores. The change was then reverted.
+
+### As strict
+
+- **Two waits for shedding** have 60 s in place of 20 (d3fd21cb). They wait for a condition, and neither test is about how soon it comes.
+- **The clients of `test_a_failover_and_its_backlog_are_only_a_wait`** send a request again once, where they could do so twice. The reviewer ran each form eight times. All passed, and no client reached a third try, so the load is the same.
+  But both forms also passed eight of eight runs with `Scheduler::excuse` switched off. So this test does not guard the excuse of a failover's backlog.
+- **Two tests of how nodes divide a machine's memory** allow 80% of a share of 3.5 GiB or more, where they allowed half (967d2802). That is the intended default, and the bound is as tight. A new test demands the exact limit on each side of 3.5 GiB.
+- **`test_a_stopping_node_still_redirects...`** (88ad5d66) keeps its last three assertions and its pause of 0.5 s. Its first write may no longer get `OK`. It passes, and it fails on 55b1dd88 with a closed connection.
+
+### Stricter
+
+- **The light loads beside three closed loops** (acf49f5c) only add requests and assertions. An empty `errors_by_cause` stands for no errors. They are still easier than the 2,000 requests a second of before, as is said above.

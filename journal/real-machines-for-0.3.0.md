@@ -98,7 +98,7 @@ With b57b10e3 in three zones, `create` took 39 s, and the gap with no fault was 
 | Fault | The prober's longest gap | The nodes' events |
 | --- | --- | --- |
 | The first zone is paused for 4 s | 3,171 ms | Every take-over had ended by 631 ms |
-| The second is killed, and restarted after 4 s | 7,946 ms | |
+| The second is killed, and restarted after 4 s | 2,950 ms | |
 | The third is paused for 4 s | 7,853 ms | No FAIL until 2.7 s, and no take-over until the zone woke |
 
-**The history check failed that run on promise 5:** one slot took no write from its clients for 15.6 s. It found no lost write and no wrong answer.
+**The history check failed that run on promise 5:** one slot took no write from its clients for 15.6 s. It found no lost write and no wrong answer. [Another entry](a-zones-loss-on-real-servers.md) has the causes that were found.
