@@ -21,3 +21,7 @@ The tool takes a dead server for an obstacle while another server lists it as co
 - **The drill `logger-power-cuts` found no logger.** It cut two replicas' power, and only then capped the links that make the full copy last. The cut took 1.3 s, which is enough for the copy of 20 MB to end and the logger to go. That is by reading the timeline, since the nodes' logs were lost. The cap now comes first, and the checks are the same.
 - **`test_clients_that_ask_for_much_and_read_nothing...` saw all 40 hogs served first.** The first guess was a stall of the test. It was a regression: it failed 7 runs of 8, and none on the build before. A turn could overtake only one that was *more* than twice as long, and a small request's is reckoned at exactly half of a large one's.
 - **Two tests with a load of 2,000 requests a second timed out,** in `test_live_changes.py` and `test_upgrade.py`. Their clusters carried about 1,000 a second, in one of them from the first second on. They are unchanged.
+
+## A copied folder was not called copied
+
+`test_the_rings_of_deleted_folders_leave_room...` failed 4 runs of 50 on a busy machine. It killed a new cluster's node before the first seal was written, so the copy of its folder had no seal to break. The test is about rings, and now waits for that seal; it then passed 80 of 80. The window itself is still open, and is a known issue.
