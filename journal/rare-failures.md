@@ -25,3 +25,7 @@ The tool takes a dead server for an obstacle while another server lists it as co
 ## A copied folder was not called copied
 
 `test_the_rings_of_deleted_folders_leave_room...` failed 4 runs of 50 on a busy machine. It killed a new cluster's node before the first seal was written, so the copy of its folder had no seal to break. The test is about rings, and now waits for that seal; it then passed 80 of 80. The window itself is still open, and is a known issue.
+
+## A data race at a restart with spare segments
+
+ThreadSanitizer failed four tests of upgrades, in `LogWriter::start`. The snapshot thread removed an earlier run's `spare-N` files while the node was loading, and after each it measured the disk, which reads a log that has not started. Spares count as free space anyway, so that measurement is gone.

@@ -94,7 +94,8 @@ void SnapshotWriter::step() {
       remove_old_log();
       measure_space();
     }
-    while (spares_.trim()) measure_space();
+    // Spares already count as free space. The log may not have started yet, and nothing can be measured then.
+    while (spares_.trim()) continue;
     if (gauge_.due()) measure_space();
     std::unique_lock lock(mutex_);
     if (number_ != job_.number) {
