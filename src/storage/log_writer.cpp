@@ -180,11 +180,16 @@ void LogWriter::write_until_room() {
   if (filling() && !std::exchange(heavily_used_, true)) memory_.expect_heavy_use();
   for (;; signals_.wake_data()) {
     const std::uint64_t head = ring_.head();
-    segments_->write(ring_.read(ring_.tail(), head));
-    note_synced(head);
+    // A whole segment's worth that a snapshot will replace shares no file with what follows the snapshot.
+    const std::uint64_t start = snapshot_start_;
+    const bool splits =
+        start < head && start >= ring_.tail() + std::max(options_.segment_bytes, options_.small_block_bytes);
+    const std::uint64_t end = splits ? start : head;
+    segments_->write(ring_.read(ring_.tail(), end));
+    note_synced(end);
     if (failing()) set_failure({});
     if (old_ring_) memory_.remove(std::exchange(old_ring_, {}));
-    if (!filling()) return;
+    if (!splits && !filling()) return;
   }
 }
 

@@ -26,6 +26,7 @@ class LogWriter {
   void start(const LogResumption& resumption);
   std::uint64_t append(std::string_view head, std::string_view body, const std::shared_ptr<char[]>& owner);
   std::uint64_t end() const { return end_; }
+  void note_snapshot_start() { snapshot_start_ = end_; }
   std::uint64_t keep();
   void encrypt_ring();
   void set_ring_dispensable(bool dispensable) { shared_.set_dispensable(dispensable); }
@@ -99,6 +100,7 @@ class LogWriter {
   bool heavily_used_ = false;
   RingId old_ring_;  // The last run's, until its records are in a segment.
   std::atomic<std::uint64_t> synced_ = 0;
+  std::atomic<std::uint64_t> snapshot_start_ = 0;
   std::atomic<bool> snapshot_waits_ = false;
   std::atomic<bool> forget_rings_ = false;
   std::atomic<bool> failing_ = false;

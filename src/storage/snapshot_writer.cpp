@@ -34,7 +34,10 @@ void SnapshotWriter::replace_job(Fate fate) {
   fate_ = fate;
 }
 
-void SnapshotWriter::begin() { replace_job(Fate::kWriting); }
+void SnapshotWriter::begin() {
+  log_.note_snapshot_start();
+  replace_job(Fate::kWriting);
+}
 
 void SnapshotWriter::cancel() {
   replace_job(Fate::kNone);

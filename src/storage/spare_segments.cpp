@@ -6,7 +6,8 @@
 
 namespace quorate::storage {
 
-SpareSegments::SpareSegments(FileSystem& files, RingId ring) : files_(files), ring_(ring) {
+SpareSegments::SpareSegments(FileSystem& files, const Options& options, RingId ring)
+    : files_(files), options_(options), ring_(ring) {
   for (const std::string& name : files.list()) {
     if (name.starts_with(kSparePrefix)) push({name, files.open(name)->size(), false});
   }
@@ -25,10 +26,12 @@ void SpareSegments::retire(const std::vector<Segment>& segments) {
   };
   try {
     std::uint64_t total = bytes();
+    // The log would use only the start of a longer file, and the rest would be wasted for good.
+    const std::uint64_t longest = options_.segment_bytes / 4 * 5 + options_.small_block_bytes;
     for (const Segment& segment : segments) {
       const bool own = segment.ring == ring_ && total < limit_;
       const std::uint64_t size = own ? files_.open(segment.name())->size() : 0;
-      if (!own || total + size > limit_) {
+      if (!own || size > longest || total + size > limit_) {
         files_.remove(segment.name());
         continue;
       }

@@ -9,13 +9,14 @@
 #include <deque>
 #include <mutex>
 
+#include "storage/options.h"
 #include "storage/segments.h"
 
 namespace quorate::storage {
 
 class SpareSegments {
  public:
-  SpareSegments(FileSystem& files, RingId ring);
+  SpareSegments(FileSystem& files, const Options& options, RingId ring);
 
   std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   // It starts at zero. True if trim() has just become due.
@@ -39,6 +40,7 @@ class SpareSegments {
   std::optional<Spare> pop(bool to_use);
 
   FileSystem& files_;
+  const Options& options_;
   const RingId ring_;
   std::atomic<std::uint64_t> limit_ = 0;
   std::atomic<std::uint64_t> bytes_ = 0;

@@ -16,8 +16,8 @@ class Store::Parts final : public replication::Disk {
       : files_(files),
         memory_(memory),
         gauge_(files),
-        spares_(files, ring),
         options_(std::move(options)),
+        spares_(files, options_, ring),
         signals_(std::move(signals)),
         snapshot_reader_(files),
         log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
@@ -119,8 +119,8 @@ class Store::Parts final : public replication::Disk {
   FileSystem& files_;
   SharedMemory& memory_;
   SpaceGauge gauge_;
-  SpareSegments spares_;
   Options options_;
+  SpareSegments spares_;
   const Signals signals_;
   std::optional<SnapshotReader> snapshot_reader_;
   std::optional<LogReader> log_reader_;

@@ -746,6 +746,31 @@ TEST_F(RecyclingTest, ACursorGetsNothingWrongFromAFileThatIsRecycledUnderIt) {
   EXPECT_EQ(cursor->next_record(), std::nullopt);
 }
 
+TEST_F(RecyclingTest, AFileThatOneWriteMadeFarTooLongBecomesNoSpare) {
+  append_synced(std::string(4 * options_.segment_bytes, 'a'));
+  append_synced("b");
+  publish("piece");
+  for (const std::string& name : files_->list()) {
+    if (!name.starts_with(kSparePrefix)) continue;
+    EXPECT_LE(files_->open(name)->size(), options_.segment_bytes);
+  }
+  EXPECT_GT(spares(), 0);
+}
+
+TEST_F(RecyclingTest, ASnapshotFreesTheLogThatWasStillInTheRingWhenItBegan) {
+  disk().append(std::string(4 * options_.segment_bytes, 'a'), {});
+  disk().begin_snapshot();
+  disk().append("b", {});
+  disk().add_piece("piece", false);
+  disk().publish_snapshot();
+  turn();
+  store_->write_snapshot();
+  ASSERT_EQ(list_segments(*files_).size(), 1);
+  EXPECT_LE(last_bytes().size(), options_.segment_bytes);
+  cut_power(last_bytes());
+  EXPECT_THAT(records_, ElementsAre("b"));
+}
+
 TEST_F(RecyclingTest, NeitherAKeptLogNorAnEarlierRunsFileBecomesASpare) {
   disk().keep_old_log(true);
   for (int i = 0; i < 32; ++i) append_synced("kept");
