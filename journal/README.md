@@ -363,6 +363,5 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [held-bulletins](prototypes/held-bulletins.patch)
 - [round-cost-switches](prototypes/round-cost-switches.patch)
 - [standby](prototypes/standby.patch)
-- [zone-margin](prototypes/zone-margin.patch)
 - [client-tracking](prototypes/client-tracking.patch)
 - [lasting-history](prototypes/lasting-history.patch)

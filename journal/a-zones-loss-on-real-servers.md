@@ -34,5 +34,3 @@ A dropped copy that "makes no progress" is also replaced by a spare. One shard g
 ## Not known
 
 Neither cure has run on real processes. A history client's outage of 15.6 s on one slot was not traced; it would break promise 5. `create` took 26 and 39 s on these servers, and why is not known.
-
-The first two cures are in [a patch](prototypes/zone-margin.patch), which is not merged.

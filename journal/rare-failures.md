@@ -29,3 +29,10 @@ The tool takes a dead server for an obstacle while another server lists it as co
 ## A data race at a restart with spare segments
 
 ThreadSanitizer failed four tests of upgrades, in `LogWriter::start`. The snapshot thread removed an earlier run's `spare-N` files while the node was loading, and after each it measured the disk, which reads a log that has not started. Spares count as free space anyway, so that measurement is gone.
+
+## A folder stayed above its bound
+
+`test_compaction_bounds_the_folder_and_loses_nothing[memory]` waited a minute for a folder to fall below 6 MB. In 36 repeats, 4 of 108 folders ended above that, the largest at 7.6 MB.
+
+Under `ack-after memory` one write of the log takes megabytes from the ring, while that test's segments end at 256 KB. Such a file stayed whole if a snapshot began anywhere inside it. And once it was recycled, a segment used only its start.
+A write that long now stops where a snapshot begins, and a file that is far longer than a segment is not recycled. Neither rule acts at the default sizes. Of 300 folders, the largest then ended at 4.7 MB. Each rule has a unit test that failed without it.

@@ -37,9 +37,15 @@ CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stal
   if (census_.spares.empty()) return {};
   std::map<std::string_view, int> in_rack;
   for (const NodeEntry* node : census_.spares) ++in_rack[node->rack];
+  // No shard watches a spare, so one of a lost rack is FAIL seconds after that rack's primaries are.
+  std::map<std::string_view, int> failed;
+  for (const NodeEntry& node : map_.nodes()) failed[node.rack] += !node.alive();
+  const auto may_be_lost = [&](const NodeEntry* node) {
+    return group.size() < map_.min_copies() && failed[node->rack] > 1;
+  };
   const NodeEntry* best = std::ranges::min(census_.spares, {}, [&](const NodeEntry* node) {
-    return std::tuple(node->stalled, census_.spread.clash(*node, stalled), census_.spread.clash(*node, group),
-                      -in_rack[node->rack]);
+    return std::tuple(node->stalled, may_be_lost(node), census_.spread.clash(*node, stalled),
+                      census_.spread.clash(*node, group), -in_rack[node->rack]);
   });
   return best->stalled && !stalled.empty() ? Offer{} : Offer{best, &census_.spares};
 }

@@ -100,6 +100,37 @@ STORY(Zones, PrimariesGatherInOneWhoseLossTheVotersOutlive) {
   EXPECT_THAT(region.zones_of_primaries(), Each(1));
 }
 
+// Otherwise a ballot would need every single survivor.
+STORY(Zones, TheVotersOutliveThePrimariesZoneAndOneMoreNode) {
+  Region region(in_zones(30, 0));
+  region.set_primary_zone("z0");
+  region.run_for(20s);
+  ASSERT_THAT(region.zones_of_primaries(), Each(0));
+  Nodes lost = region.zone(0);
+  const auto& seats = region.process(0)->agent().map().roll().seats;
+  const auto elsewhere = [&](const cluster::Seat& seat) {
+    return region.zone_of(region.number_of(seat.node)) != 0;
+  };
+  const NodeNumber slow = region.number_of(std::ranges::find_if(seats, elsewhere)->node);
+  region.network.impair({slow}, region.all(),
+                        {Story::kinds<cluster::Agenda, cluster::Check, cluster::RelayBatch>()});
+  region.lose(lost, Loss::kPause);
+  EXPECT_LT(region.outage(), 1);
+}
+
+STORY(Zones, ALoneCopyIsGivenNoSpareOfTheLostZone) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Plan plan = in_zones(30, 9);
+    plan.seed = seed;
+    Region region(plan);
+    region.lose(region.zone(0), Loss::kPause);
+    for (const NodeNumber node : region.copies(0)) {
+      if (region.zone_of(node) == 1) region.kill(node);
+    }
+    EXPECT_LT(region.outage(), 0.8) << seed;
+  }
+}
+
 STORY(Zones, HandOversThatAnOperatorAskedForStay) {
   Region region(in_zones(9, 0));
   const auto ask_all_in = [&](unsigned zone) {
