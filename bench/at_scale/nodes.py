@@ -100,6 +100,15 @@ def stop(plan: Plan, wipe: bool) -> None:
     print(f"stopped {len(handles)} nodes")
 
 
+def lose_memory(plan: Plan) -> None:
+    """Takes the rings and cached files of nodes that were killed, as a power cut does."""
+    for node in plan.own_nodes:
+        remove_rings(folder_of(plan, node))
+        for path in filter(Path.is_file, folder_of(plan, node).iterdir()):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def victims(plan: Plan, target: str, seed: float) -> list[Node]:
     """Every machine makes the same choice, as long as the cluster does not change while they make it."""
     kind, _, value = target.partition("=")

@@ -35,8 +35,9 @@ def host_outside(plan: Plan, target: str) -> str:
     return f"host={next(host for host in plan.servers if host not in lost)}"
 
 
-def next_shard(plan: Plan, turn: int) -> int:
-    return (-1 - turn) % (len(plan.nodes) // 3)
+def next_shard(turn: int) -> int:
+    """It counts from the last shard."""
+    return -1 - turn
 
 
 # The signal, its target, and for how long.
@@ -51,11 +52,12 @@ FAULTS: dict[str, Callable[[Plan, int], tuple[str, str, float]]] = {
     "mark-rack": lambda plan, turn: ("mark", next_rack(plan, turn), 2 * OUTAGE),
     "mark-host": lambda plan, turn: ("mark", f"host={list(plan.servers)[turn]}", 2 * OUTAGE),
     "mark-all": lambda plan, _: ("mark", "all", 2 * OUTAGE),
-    "pause-primary": lambda plan, turn: ("pause", f"shard={next_shard(plan, turn)}", LONG_PAUSE),
+    "power-cut": lambda plan, _: ("kill", "all", OUTAGE),
+    "pause-primary": lambda _, turn: ("pause", f"shard={next_shard(turn)}", LONG_PAUSE),
     "kill-primaries": lambda plan, _: ("kill", f"primaries={(len(plan.nodes) // 3 - 1) // 2}", OUTAGE),
     "kill-machines": lambda plan, _: ("kill", f"machines={round(len(plan.servers) / 3)}", OUTAGE),
-    "kill-primary": lambda plan, turn: ("kill", f"shard={next_shard(plan, turn)}", OUTAGE),
-    "stale-clients": lambda plan, turn: ("pause", f"shard={next_shard(plan, turn)}", LONG_PAUSE),
+    "kill-primary": lambda _, turn: ("kill", f"shard={next_shard(turn)}", OUTAGE),
+    "stale-clients": lambda _, turn: ("pause", f"shard={next_shard(turn)}", LONG_PAUSE),
 }
 DOUBLE_FAULTS = [name for name in FAULTS if name.endswith("-then-host")]
 
@@ -96,12 +98,15 @@ def steps_of(plan: Plan, name: str, turn: int, at: float, every: float) -> list[
     if name in DOUBLE_FAULTS:
         second, back = at + SECOND_FAULT_AFTER, at + every * 2 / 3
         steps.append((second, lambda: nodes.fault(plan, "kill", host_outside(plan, target), second, 0)))
-    if action == "kill":
+    if name == "power-cut":
+        steps.append((back, lambda: nodes.lose_memory(plan)))
+    stays_off = name == "power-cut" and plan.me == next(iter(plan.servers))
+    if action == "kill" and not stays_off:
         steps.append((back, lambda: nodes.start(plan, [], back)))
     if action == "mark" and plan.leads:
         steps.append((at, lambda: plan.record("fault", {"at": at + seconds, "what": "return"})))
     if name == "stale-clients":
-        shard, end = next_shard(plan, turn), at + seconds + 5
+        shard, end = next_shard(turn), at + seconds + 5
         lazy = ["--lazy-map", "--timeout=30"]
         steps.append((at - 4, lambda: crowd(plan, shard, at - 2, end, "stale", lazy)))
         steps.append((at + 2 + NOTICE, lambda: crowd(plan, shard, at + 8, end, "heirs", [])))

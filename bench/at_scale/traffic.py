@@ -59,7 +59,10 @@ def fill(plan: Plan, doomed: set[str], count: int, gigabytes: float) -> int:
         return 0
     status = plan.status()
     lost = {node["id"] for node in status["nodes"] if node["address"] in doomed}
-    shards = sorted(status["shards"], key=lambda shard: -len(lost.intersection(shard["in_sync"])))[:count]
+    # Among equals the last shards come first, since the faults of one primary choose those.
+    shards = sorted(status["shards"][::-1], key=lambda shard: -len(lost.intersection(shard["in_sync"])))[
+        :count
+    ]
     options = [f"--gigabytes={gigabytes / len(plan.generators)}", "--confine", "--varied-values"]
     options += ["--duration=0", "--no-read-back", "--threads=2", "--timeout=60"]
     runs = []
@@ -96,7 +99,7 @@ def run(plan: Plan, load: Load) -> int:
         seeds = [f"127.0.0.1:{port}"] if load.gateway else plan.seeds
         stem = plan.out / f"{load.name}-{host}-{time.time_ns()}"
         processes.append(BenchRun([*seeds, *command, *load.options], stem))
-    if load.prober and load.seconds and plan.here(plan.generators[0]):
+    if load.prober and load.seconds and plan.leads:
         times = [f"--duration={load.seconds}", f"--start-at={load.at}"]
         stem = plan.out / f"prober-{time.time_ns()}"
         processes.append(BenchRun([*plan.seeds, *prober_options(len(plan.nodes) // 3), *times], stem))
