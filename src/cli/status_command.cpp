@@ -70,7 +70,7 @@ Action define_events(Arguments& arguments) {
 }
 
 const Subcommand kStatus("status", "Show shards, racks and what is wrong", define_status);
-const Subcommand kEvents("events", "Show recent failures, elections and healing as one timeline",
+const Subcommand kEvents("events", "Show failures, elections, healing and who changed what as one timeline",
                          define_events);
 
 }  // namespace

@@ -149,6 +149,11 @@ void Parts::run(Call& call) {
 
 Prepared Executor::prepare(Args args) {
   keyspace::Prefetcher& prefetcher = parts_->prefetcher;
+  const std::string_view* caller = nullptr;
+  if (args.size() > 3 && is_word(args[0], "gateway") && is_word(args[1], "for")) {
+    caller = &args[2];
+    args = args.subspan(3);
+  }
   const char* tag = nullptr;
   if (args.size() > kTaggedCommandAt && args[1].size() == sessions::Tag::kSize &&
       is_word(args[0], "tagged")) {
@@ -162,6 +167,7 @@ Prepared Executor::prepare(Args args) {
         add_members(prefetcher, command.group, args);
       });
   request.tag = tag;
+  request.caller = caller;
   return request;
 }
 

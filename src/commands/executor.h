@@ -61,8 +61,9 @@ struct Prepared {
   const Command* command = nullptr;  // Null if unknown.
   Args args;
   std::optional<Slot> slot;
-  Fault fault = Fault::kNone;  // execute() replies with the error.
-  const char* tag = nullptr;   // An encoded sessions::Tag, if a gateway put one before `args`.
+  Fault fault = Fault::kNone;                // execute() replies with the error.
+  const char* tag = nullptr;                 // An encoded sessions::Tag, if a gateway put one before `args`.
+  const std::string_view* caller = nullptr;  // The argument of a GATEWAY FOR that came before both.
 };
 
 enum class Access : std::uint8_t {

@@ -95,6 +95,9 @@ class Host {
   virtual bool was_handed_over(Slot /*slot*/) { return false; }
   // The client, as CLIENT INFO shows it.
   virtual std::string describe(const Session& /*session*/) { return {}; }
+  // Adds what the running command has done to the node's history. `what` holds no secret, key or rule.
+  enum class Deed { kFlush, kUser };
+  virtual void record(const Session& /*session*/, Deed /*deed*/, std::string_view /*what*/) {}
   // Closes the connection soon, because its user was removed.
   virtual void disconnect(Session& session) = 0;
   // A line from a script, for the node's log.

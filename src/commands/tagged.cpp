@@ -97,6 +97,8 @@ void order_messages(const Expectation& expected, std::span<Message> messages) {
 // Reached only if the tag has the wrong size, or lies inside another.
 void reject(Call& call) { call.fail(resp::Refusal(Reason::kError, {kBadTag}).text); }
 
+void reject_caller(Call& call) { call.fail("ERR GATEWAY FOR must come first in its request"); }
+
 // Its reply is stored like any other, and so the request whose tag it bears can no longer run.
 void cancel(Call& call) { call.fail(kCancelled); }
 
@@ -112,6 +114,9 @@ constexpr Command kTaggedCommands[] = {
      "SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
+    {"gateway|for", -4, kTaggedFlags, Group::kConnection, kNoKeys, reject_caller,
+     "client command [argument ...]",
+     "For gateways: runs a command, and names its client for the history and the slow log."},
 };
 
 }  // namespace

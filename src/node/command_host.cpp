@@ -87,6 +87,11 @@ std::string CommandHost::describe(const commands::Session& session) {
   return std::string(os::trimmed(describe_client(static_cast<const Connection&>(session))));
 }
 
+void CommandHost::record(const commands::Session& session, Deed deed, std::string_view what) {
+  recorder(session).record(deed == Deed::kFlush ? cluster::EventKind::kFlush : cluster::EventKind::kUser,
+                           what);
+}
+
 void CommandHost::disconnect(commands::Session& session) {
   parts_.dispatcher.finish(static_cast<Connection&>(session));
 }

@@ -24,7 +24,9 @@ def test_a_failover_outlasts_chatter_and_the_nodes_that_decided_it(make_cluster)
     ] == [tenure]
 
     for node in cluster.nodes[:3]:
-        node.restart()
+        node.kill()
+        (node.dir / "events").unlink(missing_ok=True)
+        node.start()
     cluster.wait_healthy()
     for number in range(600):
         assert bystander.admin("DRAIN", node=bystander.id, undo=number % 2 == 0)

@@ -5,10 +5,20 @@ namespace quorate::cluster {
 void EventLog::add(Event event) {
   event.time_us = unix_offset_us_ + timers_.now().time_since_epoch().count();
   ++counts_[event.kind];
+  fresh_.push_back(event);
+  keep(std::move(event));
+}
+
+void EventLog::remember(std::vector<Event> earlier) {
+  for (const Event* const event : kept()) earlier.push_back(*event);
+  kept_.clear();
+  for (Event& event : earlier) keep(std::move(event));
+}
+
+void EventLog::keep(Event event) {
   auto& of_kind = kept_[event.kind];
-  if (of_kind.size() == (is_echo(event.kind) ? kEchoesKept : kEventsKept)) of_kind.pop_front();
-  of_kind.emplace_back(added_++, event);
-  fresh_.push_back(std::move(event));
+  if (of_kind.size() == most_kept(event.kind)) of_kind.pop_front();
+  of_kind.emplace_back(added_++, std::move(event));
 }
 
 std::vector<const Event*> EventLog::kept() const {

@@ -15,6 +15,7 @@ class EventLog {
   // Of each kind, so that suspicions and notes never push out a decision.
   static constexpr std::size_t kEventsKept = 512;
   static constexpr std::size_t kEchoesKept = 2048;  // A lost rack of a large cluster brings hundreds.
+  static std::size_t most_kept(EventKind kind) { return is_echo(kind) ? kEchoesKept : kEventsKept; }
 
   // `unix_us` is the wall clock at this moment.
   EventLog(const Timers& timers, std::int64_t unix_us)
@@ -25,6 +26,7 @@ class EventLog {
 
   void set_offset(Duration offset) { unix_offset_us_ = offset.count(); }  // From the monotonic clock.
   void add(Event event);
+  void remember(std::vector<Event> earlier);  // They go before those of this run.
   void claimed(Proposal proposal) { claimed_.push_back(std::move(proposal)); }
   void chosen(const Record& record) { chosen_.push_back(record); }
   void flush(Output& output);  // Hands over all that is new.
@@ -33,6 +35,8 @@ class EventLog {
   std::uint64_t count(EventKind kind) const { return counts_.contains(kind) ? counts_.at(kind) : 0; }
 
  private:
+  void keep(Event event);
+
   const Timers& timers_;
   std::int64_t unix_offset_us_;
   std::map<EventKind, std::deque<std::pair<std::uint64_t, Event>>> kept_;  // Each with its number.

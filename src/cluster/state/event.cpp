@@ -47,8 +47,31 @@ std::string_view name_of(EventKind kind) {
       return "disk";
     case kRefused:
       return "refused";
+    case kFlush:
+      return "flush";
+    case kRestore:
+      return "restore";
+    case kPromote:
+      return "promote";
+    case kUser:
+      return "user";
+    case kSetting:
+      return "setting";
   }
   return "note";
+}
+
+std::optional<EventKind> event_kind_named(std::string_view name) {
+  for (unsigned number = 0; number <= UINT8_MAX; ++number) {
+    if (const auto kind = static_cast<EventKind>(number); name_of(kind) == name) return kind;
+  }
+  return std::nullopt;
+}
+
+bool is_deed(EventKind kind) {
+  using enum EventKind;
+  return kind == kFlush || kind == kRestore || kind == kRecover || kind == kPromote || kind == kUser ||
+         kind == kSetting;
 }
 
 bool is_echo(EventKind kind) {

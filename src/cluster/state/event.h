@@ -34,9 +34,17 @@ enum class EventKind : std::uint8_t {
   kRecover,
   kDisk,
   kRefused,
+  kFlush,
+  kRestore,
+  kPromote,
+  kUser,
+  kSetting,
 };
 
 std::string_view name_of(EventKind kind);
+std::optional<EventKind> event_kind_named(std::string_view name);
+// Whether a user has caused it, so that it is synced at once.
+bool is_deed(EventKind kind);
 // Whether every node logs it, on hearing what one of them decided.
 bool is_echo(EventKind kind);
 

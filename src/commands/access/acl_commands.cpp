@@ -43,9 +43,15 @@ void getuser(Call& call) {
   reply.array(0);
 }
 
+void record_user(const Call& call, std::string_view verb, std::string_view user) {
+  call.executor.host().record(call.session, Host::Deed::kUser,
+                              fmt::format("{} the user {} on one node", verb, user));
+}
+
 void setuser(Call& call) {
   if (const auto error = users_of(call).apply(call[2], call.args.subspan(3)))
     return call.fail("ERR " + *error);
+  record_user(call, "changed", call[2]);
   call.executor.parts().close_revoked(&call.session);
   call.reply.ok();
 }
@@ -54,8 +60,11 @@ void deluser(Call& call) {
   const Args names = call.args.subspan(2);
   if (std::ranges::count(names, kDefaultUser) != 0)
     return call.fail("ERR The 'default' user cannot be removed");
-  call.reply.integer(
-      std::ranges::count_if(names, [&](std::string_view name) { return users_of(call).erase(name); }));
+  call.reply.integer(std::ranges::count_if(names, [&](std::string_view name) {
+    const bool erased = users_of(call).erase(name);
+    if (erased) record_user(call, "deleted", name);
+    return erased;
+  }));
   call.executor.parts().close_revoked(&call.session);
 }
 

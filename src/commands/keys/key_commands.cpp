@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "commands/deadlines.h"
@@ -245,6 +247,9 @@ void flush(Call& call) {
   const std::optional<SlotSet> slots = slots_to_cover(call);
   if (!slots) return;
   call.db.flush(*slots);
+  Host& host = call.executor.host();
+  host.record(call.session, Host::Deed::kFlush,
+              fmt::format("ran {} on shard {}", call.command.name, host.shard().value));
   call.reply.ok();
 }
 

@@ -62,6 +62,9 @@ void flush(Call& call) {
     return call.fail("ERR unknown subcommand or wrong number of arguments for 'flush'. Try FUNCTION HELP.");
   if (!has_flush_options(call)) return call.fail("ERR FUNCTION FLUSH only supports SYNC|ASYNC option");
   erase_all_libraries(call);
+  Host& host = call.executor.host();
+  host.record(call.session, Host::Deed::kFlush,
+              fmt::format("ran function flush on shard {}", host.shard().value));
   call.reply.ok();
 }
 

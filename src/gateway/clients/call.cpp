@@ -52,9 +52,19 @@ Command& Call::request() const {
   return request;
 }
 
+// The commonest requests can be neither slow nor part of the history, so they save the bytes of a caller.
+bool Call::is_brief(const Command& request) const {
+  constexpr std::size_t kLargestBrief = 4096;
+  return (command.has(commands::kFast) || command.name == "set") && request.size() <= kLargestBrief;
+}
+
 void Call::submit(Command& request) const {
   if (request.hasty) return parts.forwarder.submit(client, request);
   if (!request.blocks()) request.began_at = now;
+  if (!is_brief(request)) {
+    constexpr std::size_t kLongestName = 128;
+    request.caller.assign(client.endpoints.peer).append(1, ' ').append(client.name, 0, kLongestName);
+  }
   const bool first = client.requests() == 0;
   if (first || client.sole_slot != request.slot)
     client.sole_slot = first ? std::optional(request.slot) : std::nullopt;

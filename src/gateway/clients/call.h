@@ -72,6 +72,7 @@ struct Call {
  private:
   Command& blank() const;
   void submit(Command& request) const;
+  bool is_brief(const Command& request) const;
 };
 
 inline constexpr std::string_view kCrossSlot = text_of(resp::Reason::kCrossSlot);

@@ -1,8 +1,14 @@
 #include "gateway/clients/client.h"
 
+#include <fmt/core.h>
+
 #include "gateway/clients/clients.h"
 
 namespace quorate::gateway {
+
+std::string Client::sender() const {
+  return fmt::format(" addr={} name={:.128} user={:.128}", endpoints.peer, name, login ? login->name() : "");
+}
 
 std::size_t Client::memory() const {
   return request_bytes() + replies.bytes() + gathered_bytes + (watches ? watches->versions.size() : 0) +

@@ -132,6 +132,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_no_room(const Request& write, std::string_view reply) override;
   bool consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) override;
+  std::string sender() const override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;
   void on_subscription_broken() override;

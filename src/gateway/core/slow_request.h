@@ -10,6 +10,7 @@ namespace quorate::gateway {
 
 struct SlowRequest {
   std::uint64_t client = 0;
+  std::string sender;  // As Origin::sender gives it.
   std::string command;
   std::int64_t shard = -1;
   bool failed = false;

@@ -94,6 +94,7 @@ struct Command : CommandTraits {
   // goes as a read on a private link, and is not sent again if that link breaks.
   std::unique_ptr<Address> pinned_node;
   Script script;
+  std::string caller;     // The client's address and name, if a node is to be told them.
   std::string preamble;   // Whole commands to send first, whose replies are dropped.
   std::string arguments;  // Of the command that counts, encoded.
 };

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/testing.h"
+#include "gateway/forwarding/link_pool.h"
 #include "gateway/forwarding/tags.h"
 
 namespace quorate::gateway {
@@ -103,12 +104,15 @@ void encode(const Request& request, const ShardMap& map, Instant now, Duration l
     if (!command.preamble.empty()) out.append(command.preamble);
   }
   const std::size_t count = cancelling ? 2 : command.argument_count;
+  const bool names_caller = !command.caller.empty() && request.sent()->link->level() >= kThirdProtocolLevel;
+  writer.array(count + (names_caller ? 3 : 0) + (request.is_tagged() ? 2 : 0));
+  if (names_caller) {
+    writer.raw("$7\r\nGATEWAY\r\n$3\r\nFOR\r\n");
+    writer.bulk(command.caller);
+  }
   if (request.is_tagged()) {
-    writer.array(count + 2);
     writer.raw("$6\r\nTAGGED\r\n");
     writer.bulk(tag);
-  } else {
-    writer.array(count);
   }
   if (cancelling) return writer.raw(kCancelArguments);
   if (command.script.body && command.script.known_at != request.last_send.shard)

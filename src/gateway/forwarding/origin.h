@@ -45,6 +45,8 @@ class Origin {
   virtual bool consents_to_shedding(ShardIndex /*shard*/, std::size_t /*requests*/, Instant /*now*/) {
     return false;
   }
+  // Fields for the slow log, each after a space.
+  virtual std::string sender() const { return {}; }
 
   std::size_t requests() const { return requests_; }
   std::size_t request_bytes() const { return request_bytes_; }

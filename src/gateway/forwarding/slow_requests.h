@@ -14,6 +14,7 @@ inline SlowRequest describe_slow(const Request& request, std::string_view reply,
   if (name.text == "GATEWAY") resp::read_token(arguments, name);
   const ShardIndex shard = request.last_send.shard;
   return {.client = request.origin->id,
+          .sender = request.origin->sender(),
           .command = std::string(name.text),
           .shard = shard == kNoShard ? -1 : map[shard].id,
           .failed = reply.starts_with('-'),

@@ -13,10 +13,10 @@ constexpr std::size_t kMostSlowEntries = 4096;
 
 std::string fields_of(const SlowRequest& request) {
   return fmt::format(
-      "client={} command={} shard={} outcome={} ms={:.1f} waiting-ms={:.1f} node-ms={:.1f} setbacks={}",
+      "client={} command={} shard={} outcome={} ms={:.1f} waiting-ms={:.1f} node-ms={:.1f} setbacks={}{}",
       request.client, commands::lower(request.command), request.shard, request.failed ? "error" : "ok",
       request.total / 1.0ms, (request.total - request.at_node) / 1.0ms, request.at_node / 1.0ms,
-      request.setbacks);
+      request.setbacks, request.sender);
 }
 
 }  // namespace

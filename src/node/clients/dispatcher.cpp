@@ -219,6 +219,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   client.last_command = request.command;
   client.waiting_since = kNever;
   executing_ = &client;
+  executed_request_ = &request;
   commands::Outcome outcome = executor_.execute(client, request, out);
   if (executor_.has_messages()) [[unlikely]]
     outcome.entries = executor_.route_messages(outcome.entries, mark, out);
@@ -255,6 +256,12 @@ void Dispatcher::execute(const Checks::Offer& offer) {
     finish(client);
   if (executor_.has_messages()) [[unlikely]]
     hold_messages(barrier);
+}
+
+// A command that a replica has passed on has no connection here.
+Sender Dispatcher::sender(const commands::Session& session) const {
+  return executing_ != nullptr ? Sender::of(*executing_, *executed_request_)
+                               : Sender{std::string(session.user_name())};
 }
 
 void Dispatcher::hold_messages(const replication::Barrier& barrier) {

@@ -9,6 +9,7 @@
 #include "node/clients/checks.h"
 #include "node/clients/clients.h"
 #include "node/clients/first_write.h"
+#include "node/clients/sender.h"
 #include "node/clients/slow_log.h"
 #include "resp/load_notice.h"
 #include "serving/service.h"
@@ -45,6 +46,8 @@ class Dispatcher {
   Checks& checks() { return checks_; }
 
   // These are safe inside the executor.
+  // Of the running command.
+  Sender sender(const commands::Session& session) const;
   // Queues a message behind the client's replies.
   void push(Connection& client, std::string_view message);
   // The same for a caller that bounds the client's unsent output itself.
@@ -134,8 +137,9 @@ class Dispatcher {
   std::array<commands::Prepared, kBatch> prepared_;
   bool timed_with_next_ = false;  // The running request may share a reading of the clock with the next.
   Connection* executing_ = nullptr;
-  const Connection* reading_ = nullptr;    // Whose input is being run,
-  std::optional<std::uint64_t> read_end_;  // and where that input ends, once that was asked.
+  const commands::Prepared* executed_request_ = nullptr;  // Valid only while there is such a client.
+  const Connection* reading_ = nullptr;                   // Whose input is being run,
+  std::optional<std::uint64_t> read_end_;                 // and where that input ends, once that was asked.
 
   std::vector<Connection*> waiting_;
   std::vector<Connection*> polled_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "os/clock.h"
-#include "os/socket.h"
 
 namespace quorate::node {
 namespace {
@@ -21,14 +20,8 @@ std::string shortened(std::string_view argument) {
 }  // namespace
 
 void SlowLog::add(const Connection& client, const commands::Prepared& request, Duration took) {
-  Entry entry{next_id_++,
-              os::unix_micros() / 1'000'000,
-              took,
-              {},
-              os::Endpoint::peer_of(client.fd()).address().text(),
-              client.name,
-              std::string(client.user_name()),
-              request.command};
+  Entry entry{next_id_++, os::unix_micros() / 1'000'000, took,
+              {},         Sender::of(client, request),   request.command};
   const std::size_t count = request.args.size();
   const std::size_t shown = count > kMaxArguments ? kMaxArguments - 1 : count;
   const std::size_t name_words = request.command->name.find('|') == std::string_view::npos ? 1 : 2;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/clients/connection.h"
+#include "node/clients/sender.h"
 #include "node/settings/settings.h"
 
 namespace quorate::node {
@@ -18,9 +19,7 @@ class SlowLog {
     std::int64_t unix_seconds;
     Duration took;
     std::vector<std::string> arguments;  // Shortened, and with no secrets.
-    std::string address;
-    std::string client_name;
-    std::string user;
+    Sender sender;
     const commands::Command* command;
   };
 

@@ -1,6 +1,7 @@
 // QUORATE: the administration API. The cluster agent answers every verb that does not touch data.
 #include <fmt/core.h>
 
+#include "cluster/admin/json.h"
 #include "node/agent_calls.h"
 #include "node/commands/families.h"
 #include "node/gateways.h"
@@ -18,14 +19,26 @@ constexpr Duration kFirstDigestStep = 100ms;
 constexpr Duration kDigestStep = 2ms;
 constexpr std::string_view kNotAlone = "ERR This command must be sent by itself";
 
-void verb(Call& call) {
+void relay_verb(Call& call, std::function<void(std::string_view json)> on_success) {
   if (call.size() > 3) return call.fail_arity();
   const std::string_view json = call.size() == 3 ? call[2] : "";
   if (json.size() > kLongestArgument)
     return call.fail(fmt::format("ERR The argument may be {} bytes at most", kLongestArgument));
   client_of(call).tool = true;
   relay_to_agent(call, std::string(call[1].substr(0, 64)), std::string(json),
-                 [](resp::Writer& reply, std::string_view answer) { reply.bulk(answer); });
+                 [on_success = std::move(on_success)](resp::Writer& reply, std::string_view answer) {
+                   if (on_success) on_success(answer);
+                   reply.bulk(answer);
+                 });
+}
+
+void verb(Call& call) { relay_verb(call, nullptr); }
+
+void recover(Call& call) {
+  relay_verb(call, [recorder = recorder_of(call)](std::string_view report) {
+    if (cluster::Json::parse(report).value("started", false))
+      recorder.record(cluster::EventKind::kRecover, "started a recovery");
+  });
 }
 
 // The agent knows nothing of connections. Its answer is too large to parse here, so the field is put in
@@ -72,7 +85,7 @@ constexpr Command kAdminCommands[] = {
     {"quorate|status", -2, kLooks, kAdminGroup, kNoKeys, status, "",
      "Describes the cluster as this node knows it."},
     {"quorate|events", -2, kLooks, kAdminGroup, kNoKeys, verb, "[json]",
-     "Lists this node's recent election steps."},
+     "Lists this node's history: election steps, and who changed what."},
     {"quorate|create", 3, kChanges, kAdminGroup, kNoKeys, verb, "json", "Forms a cluster."},
     {"quorate|failover", -2, kChanges, kAdminGroup, kNoKeys, verb, "",
      "Makes this replica its shard's primary."},
@@ -82,7 +95,7 @@ constexpr Command kAdminCommands[] = {
     {"quorate|trustclock", -2, kChanges, kAdminGroup, kNoKeys, verb, "[json]",
      "Takes the time from the clock of the last host."},
     {"quorate|forget", -2, kChanges, kAdminGroup, kNoKeys, verb, "json", "Removes a dead node."},
-    {"quorate|recover", -2, kChanges, kAdminGroup, kNoKeys, verb, "[json]",
+    {"quorate|recover", -2, kChanges, kAdminGroup, kNoKeys, recover, "[json]",
      "Accepts a loss, to revive a dead shard or a lost roll."},
     {"quorate|reshard", -2, kChanges, kAdminGroup, kNoKeys, verb, "json",
      "Changes the number of shards, or evens out their slots."},

@@ -168,6 +168,9 @@ void begin_restore(Call& call) {
 
   execute(call, entry_for_restore(call, {}, slots));
   slots.for_each([&](Slot slot) { call.db.flush_slot(slot); });
+  recorder_of(call).record(
+      cluster::EventKind::kRestore,
+      fmt::format("began to restore slots {:.200}, and deleted their {} keys", slots.text(), keys));
   call.reply.ok();
 }
 
@@ -203,6 +206,9 @@ void begin_migration(Call& call) {
   drops.close();
   holds.with_migration(call[4], taken).describe(entries);
   execute(call, entries);
+  if (!taken.empty())
+    recorder_of(call).record(cluster::EventKind::kRestore,
+                             fmt::format("began a migration into slots {:.200}", taken.text()));
   call.reply.bulk(owned_slots(call).text());
 }
 
@@ -306,6 +312,8 @@ void go_on_with_restore(Call& call, bool end) {
     const SlotSet slots = *own;
     execute(call, entry_for_restore(call, effects, {}));
     call.executor.parts().slots_rewritten([&](Slot slot) { return slots.contains(slot); });
+    recorder_of(call).record(cluster::EventKind::kRestore,
+                             fmt::format("restored slots {:.200}", slots.text()));
   } else if (call.executor.host().out_of_memory()) {
     return call.fail(kOutOfMemory);
   } else {
@@ -339,6 +347,9 @@ void import_entries(Call& call) {
   }
   if (only_drops && rest.empty()) {
     for (const Slot slot : dropped) call.db.flush_slot(slot);
+    if (!dropped.empty())
+      recorder_of(call).record(cluster::EventKind::kFlush,
+                               fmt::format("emptied {} slots for an import", dropped.size()));
     return call.reply.ok();
   }
   if (call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);

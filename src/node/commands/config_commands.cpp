@@ -109,10 +109,14 @@ void set(Call& call) {
   const auto& parts = config_parts(call);
   Settings changed = parts.settings;
   std::vector<SharedValue> lasting;
+  std::vector<std::string> deeds;
   for (std::size_t i = 2; i < call.size(); i += 2) {
     try {
       const Setting* const setting = change(changed, call[i], call[i + 1]);
-      if (setting == nullptr || !call.session.gateway) continue;
+      if (setting == nullptr) continue;
+      deeds.push_back(fmt::format("set {} to {}{}", setting->name, setting->show(changed),
+                                  call.session.gateway ? "" : " on one node"));
+      if (!call.session.gateway) continue;
       if (!call.may_block) throw std::runtime_error("through a gateway it must be sent by itself");
       const std::string value = fmt::format("{}{}", call[i + 1], call.is(i, "timeout") ? "s" : "");
       lasting.push_back(parts.live.checked(SharedValue::Kind::kSetting, setting->name,
@@ -124,6 +128,7 @@ void set(Call& call) {
   }
   parts.settings = std::move(changed);
   parts.apply_settings();
+  for (const std::string& deed : deeds) recorder_of(call).record(cluster::EventKind::kSetting, deed);
   lasting.empty() ? call.reply.ok() : make_lasting(call, std::move(lasting));
 }
 
@@ -139,9 +144,11 @@ void acl_load(Call& call) {
   const auto& parts = config_parts(call);
   if (parts.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
   answer_after_errand(call, std::bind_front(read_acl_file, parts.settings),
-                      [&parts, asker = &call.session](resp::Writer& reply, std::future<std::string> text) {
+                      [&parts, asker = &call.session, recorder = recorder_of(call)](
+                          resp::Writer& reply, std::future<std::string> text) {
                         try {
                           parts.live.load_users(parts.settings.password, text.get(), asker);
+                          recorder.record(cluster::EventKind::kUser, "loaded the ACL file");
                           reply.ok();
                         } catch (const std::runtime_error& error) {
                           reply.error(fmt::format("ERR {}. No user was changed", error.what()));

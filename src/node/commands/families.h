@@ -6,6 +6,7 @@
 #include "commands/call.h"
 #include "net/errands.h"
 #include "node/clients/dispatcher.h"
+#include "node/history.h"
 #include "os/clock.h"
 
 namespace quorate::node {
@@ -57,6 +58,10 @@ struct FamilyParts {
     const serving::Service& service;
     Relays& relays;
   } gateway;
+  struct History {
+    Bus& bus;
+    const Dispatcher& dispatcher;
+  } history;
   struct Info {
     std::function<Figures()> figures;
     Stats& stats;
@@ -84,6 +89,11 @@ class FamilyHost : public commands::Host {
  public:
   explicit FamilyHost(FamilyParts parts) : families(std::move(parts)) {}
 
+  // For the sender of the running command.
+  Recorder recorder(const commands::Session& session) const {
+    return {families.history.bus, families.history.dispatcher.sender(session)};
+  }
+
   const FamilyParts families;
 };
 
@@ -110,6 +120,9 @@ inline const FamilyParts& families_of(const commands::Call& call) {
   return static_cast<FamilyHost&>(call.executor.host()).families;
 }
 inline Connection& client_of(const commands::Call& call) { return static_cast<Connection&>(call.session); }
+inline Recorder recorder_of(const commands::Call& call) {
+  return static_cast<FamilyHost&>(call.executor.host()).recorder(call.session);
+}
 
 // A line of CLIENT LIST.
 std::string describe_client(const Connection& client);

@@ -12,7 +12,7 @@ using namespace commands;  // NOLINT(google-build-using-namespace)
 const FamilyParts::Latency& latency_parts(const Call& call) { return families_of(call).latency; }
 
 void write_arguments(Call& call, const SlowLog::Entry& entry) {
-  if (call.executor.users().may_see_arguments(*call.session.user, entry.user, *entry.command)) {
+  if (call.executor.users().may_see_arguments(*call.session.user, entry.sender.user, *entry.command)) {
     return call.reply.bulks(entry.arguments);
   }
   const std::size_t name_words = container_name(*entry.command) == entry.command->name ? 1 : 2;
@@ -22,7 +22,9 @@ void write_arguments(Call& call, const SlowLog::Entry& entry) {
 }
 
 void slowlog_get(Call& call) {
-  if (call.size() > 3) return call.fail_arity();
+  // Some clients cannot read an entry that is longer than Redis's, so the user must be asked for.
+  const bool with_users = call.size() == 4 && call.is(3, "withusers");
+  if (call.size() > 3 && !with_users) return call.fail_arity();
   const auto wanted =
       call.size() == 2
           ? 10
@@ -33,13 +35,14 @@ void slowlog_get(Call& call) {
   call.reply.array(count);
   for (std::size_t i = 0; i < count; ++i) {
     const SlowLog::Entry& entry = entries[i];
-    call.reply.array(6);
+    call.reply.array(with_users ? 7 : 6);
     call.reply.integer(static_cast<std::int64_t>(entry.id));
     call.reply.integer(entry.unix_seconds);
     call.reply.integer(entry.took.count());
     write_arguments(call, entry);
-    call.reply.bulk(entry.address);
-    call.reply.bulk(entry.client_name);
+    call.reply.bulk(entry.sender.address);
+    call.reply.bulk(entry.sender.name);
+    if (with_users) call.reply.bulk(entry.sender.user);
   }
 }
 
@@ -114,7 +117,7 @@ void histogram(Call& call) {
 
 constexpr Group kLatencyGroup = Group::kServer;
 constexpr Command kLatencyCommands[] = {
-    {"slowlog|get", -2, kAdmin | kConfidential, kLatencyGroup, kNoKeys, slowlog_get, "[count]",
+    {"slowlog|get", -2, kAdmin | kConfidential, kLatencyGroup, kNoKeys, slowlog_get, "[count [WITHUSERS]]",
      "Returns the latest slow commands."},
     {"slowlog|len", 2, kAdmin, kLatencyGroup, kNoKeys, slowlog_len, "", "Counts the slow log's entries."},
     {"slowlog|reset", 2, kAdmin, kLatencyGroup, kNoKeys, slowlog_reset, "", "Empties the slow log."},

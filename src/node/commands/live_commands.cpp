@@ -52,6 +52,13 @@ void list_slots(resp::Writer& reply, const SlotSet& slots) {
   }
 }
 
+// Rules are left out, since those who may read events need not be allowed to list users.
+std::string deed_of(const SharedValue& value, bool deletes) {
+  if (value.kind == Kind::kSetting)
+    return value.value ? fmt::format("set {} to {}", value.name, *value.value) : "reset " + value.name;
+  return fmt::format("{} the user {}", deletes ? "deleted" : value.value ? "changed" : "reset", value.name);
+}
+
 // A node that is behind may know a user whom the cluster has removed, so it first waits to catch up. That
 // closes such a user's connection.
 struct Sharing {
@@ -65,6 +72,8 @@ struct Sharing {
       store.merge(value);
       if (*store.values().find(value.kind, value.name) != value)
         return reply.error(text_of(resp::Reason::kSuperseded)), std::nullopt;
+      recorder.record(value.kind == Kind::kUser ? cluster::EventKind::kUser : cluster::EventKind::kSetting,
+                      deed);
       return now;  // The next turn starts to save it.
     }
     if (!store.saved() && store.save_failure().empty()) return kNever;
@@ -80,6 +89,8 @@ struct Sharing {
 
   SharedStore& store;
   const replication::ShardCopy& replica;
+  Recorder recorder;
+  std::string deed;
   SharedValue value;
   Instant give_up = os::now() + 1500ms;
   bool merged = false;
@@ -106,7 +117,8 @@ void share(Call& call) try {
   if (*version == 0) return call.reply.bulks(std::array{value.name, outcome});
 
   value.version = *version;
-  answer_when(call, Sharing{live.store, live_parts(call).replica, std::move(value)});
+  const std::string deed = deed_of(value, deletes);
+  answer_when(call, Sharing{live.store, live_parts(call).replica, recorder_of(call), deed, std::move(value)});
 } catch (const std::runtime_error& error) {
   call.fail(fmt::format("ERR {}", error.what()));
 }
@@ -127,6 +139,9 @@ void reload(Call& call) try {
   }
   if (call.size() != 4 || !(call.is(2, "use") || call.is(2, "retire"))) return call.fail(kSyntaxError);
   call.is(2, "use") ? reloader.use(call[3]) : reloader.retire(call[3]);
+  recorder_of(call).record(cluster::EventKind::kUser, call.is(2, "use")
+                                                          ? "reloaded the secret, password and ACL files"
+                                                          : "retired the earlier secret and password");
   call.reply.ok();
 } catch (const std::runtime_error& error) {
   call.fail(fmt::format("ERR {}", error.what()));
