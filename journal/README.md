@@ -143,6 +143,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [restore-and-hand-overs](restore-and-hand-overs.md) | Send whole keys, so that they can be sent again |
 | [http-on-the-client-port](http-on-the-client-port.md) | Serve HTTP on the client port |
 | [service-unit](service-unit.md) | Report READY on listening, and wait by a separate command |
+| [a-history-that-lasts](a-history-that-lasts.md) | Keep events in a file, and let a gateway name its client in a prefix |
 | [rolling-updates](rolling-updates.md) | Say when a node is ready, and when it may stop |
 | [target-belongs-to-the-migration](target-belongs-to-the-migration.md) | Hold a migration's slots until the cut-over |
 - [Running under Kubernetes](kubernetes.md)
@@ -364,4 +365,3 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [round-cost-switches](prototypes/round-cost-switches.patch)
 - [standby](prototypes/standby.patch)
 - [client-tracking](prototypes/client-tracking.patch)
-- [lasting-history](prototypes/lasting-history.patch)

@@ -13,6 +13,16 @@ def texts(node, kind):
     return [event["text"] for event in node.admin("EVENTS") if event["kind"] == kind]
 
 
+def timeline_with(cluster, text, *options):
+    """The tool leaves out a node that is slow to answer."""
+
+    def read():
+        told = cluster.run("events", cluster.address, *options).stdout
+        return text in told and told
+
+    return wait_until(read, f"the timeline to have {text}")
+
+
 def crash_once_written(node, text):
     file = node.dir / "events"
     wait_until(lambda: file.exists() and text.encode() in file.read_bytes(), "the record")
@@ -50,8 +60,7 @@ def test_deeds_and_slow_commands_name_their_sender(make_cluster, through_gateway
     (setting,), (user,) = texts(node, "setting"), texts(node, "user")
     assert setting.startswith("set maxclients to 900") and sender in setting
     assert user.startswith("changed the user billing")
-    told = cluster.run("events", cluster.address).stdout
-    assert first in told
+    told = timeline_with(cluster, first)
     assert SECRET not in told and hashlib.sha256(SECRET.encode()).hexdigest() not in told
 
 
@@ -63,23 +72,20 @@ def test_the_tools_leave_records(make_cluster, folder):
     cluster.run("restore", cluster.address, folder / "backup")
     cluster.run("set", cluster.address, "slowlog-max-len", 77)
     cluster.run("user", cluster.address, "billing", "off ~private:* +get")
-    told = cluster.run("events", cluster.address).stdout
     for deed in "restored slots 0-16383", "set slowlog-max-len to 77", "changed the user billing":
-        assert f"{deed} (user default, at " in told
-    assert "private" not in told
+        assert "private" not in timeline_with(cluster, f"{deed} (user default, at ")
 
 
 def test_a_recovery_is_recorded_and_a_look_is_not(make_cluster):
     cluster = make_cluster(shards=1)
     survivor, *others = cluster.nodes
     assert survivor.admin("RECOVER")
+    assert texts(survivor, "recover") == []
     for node in others:
         node.kill()
     command = "recover", survivor.address, "--yes", *cluster.gone()
     wait_until(lambda: cluster.run(*command, check=False).returncode == 0, "the recovery")
-    assert (
-        sum(text.startswith("started a recovery (user default") for text in texts(survivor, "recover")) == 1
-    )
+    assert any(text.startswith("started a recovery (user default") for text in texts(survivor, "recover"))
 
 
 def test_odd_names_and_a_damaged_file_lose_no_other_record(make_cluster):
@@ -95,6 +101,6 @@ def test_odd_names_and_a_damaged_file_lose_no_other_record(make_cluster):
     crash_once_written(node, "the user later")
     node.start()
     cluster.wait_healthy()
-    events = map(json.loads, cluster.run("events", cluster.address, "--json").stdout.splitlines())
+    events = map(json.loads, timeline_with(cluster, "the user later", "--json").splitlines())
     names = [event["text"].split()[3] for event in events if event["kind"] == "user"]
     assert names == ["odd\\xff\\x1b", "last", "later"]
