@@ -5,6 +5,7 @@
 #include "node/clients/dispatcher.h"
 #include "node/links/links.h"
 #include "node/overruled.h"
+#include "os/clock.h"
 #include "os/tcp_info.h"
 #include "os/wait_meter.h"
 
@@ -33,6 +34,7 @@ class ReplicationHost final : public replication::Host, public LinkUser {
   std::size_t unsent(LinkId link) const override { return parts_.links.unsent(link); }
   replication::Delivery delivery(LinkId link) const override { return parts_.links.delivery(link); }
   ProcessorWaits processor_waits() const override { return waits_.read(); }
+  Duration processor_time() const override { return os::thread_processor_time(); }
   replication::PacketCounts packets(LinkId link) const override {
     const os::SegmentCounts counts = os::segment_counts(parts_.links.fd(link));
     return {counts.sent, counts.lost};

@@ -15,7 +15,7 @@ struct Context {
         options(settings),
         host(driver),
         random(seed),
-        copy(options, dataset, disk, random, counters) {}
+        copy(options, dataset, disk, random, counters, [&driver] { return driver.processor_time(); }) {}
 
   template <typename... Args>
   void note(fmt::format_string<Args...> format, Args&&... args) {

@@ -17,13 +17,14 @@ constexpr std::uint64_t kLongestRepairedTail = 64 << 20;
 
 }  // namespace
 
-Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random, Counters& counters)
+Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random, Counters& counters,
+           ProcessorClock clock)
     : options_(options),
       disk_(disk),
       random_(random),
       counters_(counters),
       stream_(options, dataset),
-      snapshotter_(options, stream_, disk),
+      snapshotter_(options, stream_, disk, std::move(clock)),
       identity_{.copy = CopyId(random.nonzero()), .syncs = true},
       log_index_(4 * options.frame_bytes),
       loader_(std::in_place, options, stream_, disk, log_index_),

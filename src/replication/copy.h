@@ -20,7 +20,8 @@ namespace quorate::replication {
 
 class Copy {
  public:
-  Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random, Counters& counters);
+  Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random, Counters& counters,
+       ProcessorClock clock);
 
   CopyId id() const { return identity_.copy; }
   const Stream& stream() const { return stream_; }

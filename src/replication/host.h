@@ -51,6 +51,7 @@ class Host {
   virtual void close(LinkId link) = 0;
 
   virtual ProcessorWaits processor_waits() const { return {}; }  // Of the calling thread.
+  virtual Duration processor_time() const { return {}; }         // How long that thread has run.
 
   virtual void report(Report report) = 0;
   // Saves the data for an operator, step by step. It is called each turn until it returns true, and the

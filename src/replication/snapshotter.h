@@ -1,17 +1,21 @@
 // Takes one snapshot at a time to the disk: from a walk of this copy's own data, or as a primary sends it.
 #pragma once
 
+#include <functional>
+
 #include "replication/brake.h"
 #include "replication/disk.h"
 #include "replication/stream.h"
 
 namespace quorate::replication {
 
+using ProcessorClock = std::function<Duration()>;  // As Host::processor_time.
+
 class Snapshotter {
  public:
   enum class Outcome { kPending, kPublished, kFailed };
 
-  Snapshotter(const Options& options, Stream& stream, Disk& disk);
+  Snapshotter(const Options& options, Stream& stream, Disk& disk, ProcessorClock clock);
 
   bool idle() const { return state_ == State::kIdle; }
   // All pieces are made, and some write in them is not confirmed yet.
@@ -35,13 +39,15 @@ class Snapshotter {
   enum class State { kIdle, kCollecting, kCollected, kPublishing };
 
   std::string stamped();
-  void step();
+  void step(std::size_t bytes);
+  void fit_steps(std::uint64_t bytes, Duration took);
   void pass_on(std::string piece);
 
   const Options& options_;
   Stream& stream_;
   Disk& disk_;
-  std::size_t step_bytes_;
+  ProcessorClock clock_;
+  std::size_t step_bytes_;  // Unless the stream calls for more.
   State state_ = State::kIdle;
   Offset stamp_;  // Of the latest piece.
   std::unique_ptr<SnapshotCursor> cursor_;

@@ -50,6 +50,9 @@ struct Timing {
 
   Duration slow_margin = given.slow_margin;  // Beyond twice another copy's time.
   Duration slice = 25ms;                     // Copies are compared by their longest wait in each.
+  // A turn of compaction should take no longer. An answer may wait for several, and copies compact one at a
+  // time, so longer turns would make a sound copy stand out.
+  Duration compaction_turn = slow_margin / 5;
   Duration idle_slice = std::min(judge_every, fresh_for);
   Duration blind_bar = 20 * slow_margin;  // For a late round, until it is known what is usual.
   Duration nudge_after = 4ms;             // Of silence from a follower that owes an answer.
