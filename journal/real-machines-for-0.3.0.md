@@ -102,3 +102,9 @@ With b57b10e3 in three zones, `create` took 39 s, and the gap with no fault was 
 | The third is paused for 4 s | 7,853 ms | No FAIL until 2.7 s, and no take-over until the zone woke |
 
 **The history check failed that run on promise 5:** one slot took no write from its clients for 15.6 s. It found no lost write and no wrong answer. [Another entry](a-zones-loss-on-real-servers.md) has the causes that were found.
+
+## 6. Tollgate's peak, on the code of the release
+
+One machine carried 552 nodes in three zones through each of these faults, but at 30,000 ops/s, which took over two thirds of its 32 cores. **Does this build carry 2,000,000 ops/s on 60,000 connections through gateways while a rack is killed, paused and cut off, a primary is paused for 20 s beside clients with stale maps, a zone and then a machine are lost, and all power is cut with one machine left off?**
+
+The third question's servers were 59% busy with four nodes each. So 540 nodes and 12 spares take 138 four-core servers. The load takes 96 generators with a gateway each, and two observers.

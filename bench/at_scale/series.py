@@ -85,7 +85,7 @@ def crowd(plan: Plan, shard: int, start: float, end: float, name: str, options: 
     if not any(map(plan.here, plan.generators)):
         return 0
     first, last = plan.status()["shards"][shard]["slots"][0]
-    options = [*options, "--threads=1", f"--first-slot={first}", f"--last-slot={last}"]
+    options = [*options, "--threads=1", "--confine", f"--first-slot={first}", f"--last-slot={last}"]
     keys = CROWD_KEYS // len(plan.generators)
     load = traffic.Load(CROWD / 5, CROWD, keys, end - start, start, 1, False, options, name)
     return traffic.run(plan, load)
@@ -108,7 +108,7 @@ def steps_of(plan: Plan, name: str, turn: int, at: float, every: float) -> list[
     if name == "stale-clients":
         shard, end = next_shard(turn), at + seconds + 5
         lazy = ["--lazy-map", "--timeout=30"]
-        steps.append((at - 4, lambda: crowd(plan, shard, at - 2, end, "stale", lazy)))
+        steps.append((at - 12, lambda: crowd(plan, shard, at - 2, end, "stale", lazy)))
         steps.append((at + 2 + NOTICE, lambda: crowd(plan, shard, at + 8, end, "heirs", [])))
         steps.append((at + seconds, lambda: usage.measure(plan, at + seconds + 1, 2)))
     else:
