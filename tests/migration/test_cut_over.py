@@ -47,6 +47,19 @@ def test_a_source_that_restarts_just_before_the_end(make_peers, make_cluster, fo
         assert "To try again, add --replace" in migration.log()
 
 
+def test_a_library_that_is_still_on_its_way_is_waited_for(make_peers, make_cluster, follow):
+    peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    migration = ready(follow, peers, ours)
+    migration.pause()
+    assert peers[0].call("EVAL", "for n = 1, 200000 do redis.call('INCR', 'count') end", 0) is None
+    load_library(peers, 1)
+    migration.signal(signal.SIGINT)
+    migration.resume()
+    wait_until(lambda: not migration.running or "No cut-over" in migration.log(), "the outcome")
+    assert "has every change" in migration.log() and migration.wait_down() == 0
+    assert_same(peers, ours, at_least=1)
+
+
 def test_a_copy_into_another_database(make_peers, make_cluster, follow):
     peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
     peers[0].call("SET", "key", 1)

@@ -44,7 +44,7 @@ Phase CutOver::slowest_phase() const {
   return slowest;
 }
 
-Obstacles CutOver::inspect_sides() {
+Obstacles CutOver::inspect_sides(bool with_libraries) {
   return or_error("a side cannot be inspected", [&] {
     const std::vector<Shard> sources = job_.from.shards();
     SlotSet moved;
@@ -59,7 +59,7 @@ Obstacles CutOver::inspect_sides() {
           "migration again");
     }
     // One that cannot be carried has been named, with the reason.
-    if (slowest_phase() == Phase::kDone && job_.progress.libraries.size() == 0)
+    if (with_libraries && slowest_phase() == Phase::kDone && job_.progress.libraries.size() == 0)
       append(found, differing_libraries(from, to));
     const bool inward = !job_.from.is_quorate();
     const Side& other = inward ? job_.from : job_.to;
@@ -91,9 +91,9 @@ Obstacles CutOver::lower_write_block() {
   return found;
 }
 
-Obstacles CutOver::inspect() {
+Obstacles CutOver::inspect(bool with_libraries) {
   if (write_block_left_) lower_write_block();  // A server that stays away is no obstacle to another cut-over.
-  Obstacles found = inspect_sides();
+  Obstacles found = inspect_sides(with_libraries);
   append(found, inspect_target());
   if (job_.mode == Mode::kFollow && job_.blocks_writes) {
     append(found, or_error("the source cannot be made to refuse writes (see --no-fence)",
@@ -163,7 +163,7 @@ Obstacles CutOver::carry_last_changes() {
     ++job_.write_stops;
   }
   Obstacles found = await_round();
-  if (found.empty()) found = inspect_sides();
+  if (found.empty()) found = inspect_sides(/*with_libraries=*/true);
   if (found.empty()) found = job_.blocks_writes ? await_round() : await_quiet();
   if (found.empty()) found = inspect_target();
   if (found.empty() && job_.blocks_writes) write_block_->confirm();
@@ -172,9 +172,10 @@ Obstacles CutOver::carry_last_changes() {
 
 Obstacles CutOver::make(bool only_if_quiet) {
   // Whatever can fail does so here, before the source's clients notice anything.
-  Obstacles found = inspect();
+  Obstacles found = inspect(/*with_libraries=*/false);  // One may be on its way until the round has ended.
   job_.cutting_over = found.empty();
   if (found.empty()) found = await_round();
+  if (found.empty()) found = inspect_sides(/*with_libraries=*/true);
   if (found.empty() && only_if_quiet)
     found = or_error("the source cannot be inspected", [&] { return await_quiet(); });
   // No length of silence tells an idle source from one whose clients have left.

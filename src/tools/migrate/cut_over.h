@@ -20,7 +20,7 @@ class CutOver {
   // call.
   bool stays_complete() { return await_shards().empty(); }
   // Looks at both sides for all that could fail the cut-over, apart from the job's findings.
-  Obstacles inspect();
+  Obstacles inspect(bool with_libraries = true);
   Obstacles inspect_target();  // That part of it which looks for other clients of the target.
   // With none returned, the target has every change, and the source takes no more. Otherwise the source is as
   // it was. With `only_if_quiet` it gives up if the source still takes writes, or would have to be blocked.
@@ -34,7 +34,7 @@ class CutOver {
   }  // By one that failed. inspect() tries again to lift it.
 
  private:
-  Obstacles inspect_sides();
+  Obstacles inspect_sides(bool with_libraries);
   Obstacles lower_write_block();
   SlotSet slots_where(absl::FunctionRef<bool(const ShardProgress&)> test) const;
   Obstacles await_shards();
