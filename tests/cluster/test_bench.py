@@ -67,7 +67,7 @@ def test_notices_a_value_that_goes_back(shard, load):
 
 def test_an_outage_is_charged_to_its_shard_and_to_latency(make_cluster, load):
     cluster = make_cluster(shards=1, replicas=0)
-    traffic = load(cluster, timeout=60)
+    traffic = load(cluster, timeout=60, duration=900)  # A load with a duration always keeps its rate.
     traffic.wait_served()
     cluster.nodes[0].pause()
     time.sleep(2)
