@@ -96,8 +96,18 @@ def test_a_client_that_does_not_read_does_not_keep_the_gateway_from_stopping(mak
     gateway = make_cluster(shards=1, replicas=0).add_gateway(hold_time=1)
     with gateway.connect() as client:
         assert client.call("SET", "large", "x" * 1_000_000) == "OK"
-        client.send(*[("MULTI",), *[("GET", "large")] * 20, ("EXEC",)] * 10)
-        wait_until(lambda: gateway.metric("memory_clients_bytes") > 2_000_000, "replies to pile up")
+        transaction, sent = [("MULTI",), *[("GET", "large")] * 20, ("EXEC",)], 0
+
+        def piled_up():
+            """On a slow machine a transaction may outlast the hold time, and its refusal takes no room."""
+            nonlocal sent
+            if gateway.metric("requests_failed_total") == sent:
+                client.send(*transaction)
+                sent += 1
+            return gateway.metric("memory_clients_bytes") > 2_000_000
+
+        wait_until(piled_up, "replies to pile up")
+        client.send(*transaction * 9)
         gateway.signal(15)
         assert gateway.wait_down(20) == 0
 
