@@ -259,3 +259,25 @@ def test_requests_behind_an_oom_get_what_a_node_gives(make_cluster):
             )
             assert [getattr(reply, "code", reply) for reply in replies] == ["OOM", "OOM", "old", "OOM", 1]
             assert client.call("MGET", fare, other) == ["old", None]
+
+
+def test_requests_that_a_gateway_holds_back_do_not_pass_an_oom(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.primary(), cluster.add_gateway()
+    assert gateway.call("MSET", "fare", "old", "{fare}ballast", "x" * 6_000_000) == "OK"
+    assert node.call("CONFIG", "SET", "maxmemory", "2mb") == "OK"
+    wait_until(lambda: getattr(node.call("SET", "probe", 1), "code", None) == "OOM", "a full shard")
+    write, delete, multi, run = ("SET", "fare", "new"), ("DEL", "fare"), ("MULTI",), ("EXEC",)
+    for pipeline, code in [
+        ([write, ("WAIT", 0, 0), delete], "OOM"),
+        ([write, ("PUBLISH", "fares", "new"), delete], "OOM"),
+        ([write, ("DBSIZE",), delete], "OOM"),
+        ([write, ("BLPOP", "jobs", 0.01), delete], "OOM"),
+        ([("WATCH", "fare"), write, multi, delete, run], "EXECABORT"),
+        ([write, multi, delete, run], "EXECABORT"),
+    ]:
+        for server in node, gateway:
+            with server.connect() as client:
+                last = client.pipeline(pipeline)[-1]
+                assert getattr(last, "code", last) == code, pipeline
+                assert client.call("GET", "fare") == "old"

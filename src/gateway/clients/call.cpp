@@ -60,6 +60,10 @@ bool Call::is_brief(const Command& request) const {
 
 void Call::submit(Command& request) const {
   if (request.hasty) return parts.forwarder.submit(client, request);
+  if (client.no_room) [[unlikely]] {
+    client.no_room->judge(Requests::holding(request), client.position);
+    if (client.no_room->ends_by(client.position)) client.no_room.reset();
+  }
   if (!request.blocks()) request.began_at = now;
   if (!is_brief(request)) {
     constexpr std::size_t kLongestName = 128;

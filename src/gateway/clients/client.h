@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/prefetch.h"
+#include "gateway/clients/no_room.h"
 #include "gateway/clients/reply_queue.h"
 #include "gateway/clients/script_text.h"
 #include "gateway/clients/subscriber.h"
@@ -143,6 +144,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   ReplyQueue replies;
   resp::RequestParser parser;
   std::unique_ptr<Claim> claim;
+  std::unique_ptr<NoRoom> no_room;  // Null unless an OOM may bear on requests that are still to be read.
   Wait wait = Wait::kNone;
   bool listed = false;       // For a look in the next turn.
   bool closing = false;      // It is closed once it has its replies.

@@ -1,7 +1,11 @@
-// As at a node, the requests for a slot that lie behind an OOM get it too, so that a retry keeps their order.
-#include <absl/container/flat_hash_set.h>
+#include "gateway/clients/no_room.h"
 
-#include "gateway/clients/clients.h"
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "base/testing.h"
+#include "gateway/core/link.h"
 #include "gateway/forwarding/errors.h"
 #include "resp/errors.h"
 
@@ -9,7 +13,7 @@ namespace quorate::gateway {
 namespace {
 
 struct Reach {
-  std::vector<std::string_view> keys;
+  std::vector<std::size_t> keys;  // Their hashes.
   bool any_key = true;
   bool adds_nothing = false;
 };
@@ -24,29 +28,50 @@ Reach reach_of(const commands::Table& table, const Command& request) {
       command->has(commands::kRunsOthers | commands::kReadsOtherKeys))
     return {};
   Reach reach{.any_key = false, .adds_nothing = command->only_reads_or_deletes()};
-  table.for_each_key(*command, args, [&](std::string_view key) { reach.keys.push_back(key); });
+  table.for_each_key(*command, args,
+                     [&](std::string_view key) { reach.keys.push_back(std::hash<std::string_view>()(key)); });
   return reach;
 }
 
 }  // namespace
 
-void Client::on_no_room(const Request& write, std::string_view reply) {
-  const std::string_view error = resp::root_error(error_text(reply));
-  absl::flat_hash_set<std::string_view> refused_keys;
-  const auto is_refused = [&](std::string_view key) { return refused_keys.contains(key); };
-  bool any_key = false;
-  const auto note_refused = [&](const Reach& reach) {
-    refused_keys.insert(reach.keys.begin(), reach.keys.end());
-    any_key |= reach.any_key;
-  };
-  note_refused(reach_of(clients.parts().table, write.command()));
-  for (Request* behind = write.later; behind != nullptr; behind = behind->later) {
-    const Reach reach = reach_of(clients.parts().table, behind->command());
-    if (reach.adds_nothing && !any_key && std::ranges::none_of(reach.keys, is_refused)) continue;
-    behind->trouble.last_word = std::make_unique<resp::Refusal>(as_worded(resp::reason_of(error), error));
-    if (Sent* const sent = behind->sent()) sent->overtaken = true;
-    note_refused(reach);
+void NoRoom::add(const Request& write, std::string_view reply, std::uint64_t position,
+                 std::uint64_t arrived) {
+  latest_until_ = std::max(latest_until_, arrived);
+  if (position >= sweep_at_) {
+    absl::erase_if(slots_, [&](const auto& each) { return each.second.until <= position; });
+    sweep_at_ = latest_until_;
   }
+  FullSlot& slot = slots_[write.command().slot];
+  if (slot.until <= position) slot = {};
+  slot.until = arrived;
+  const std::string_view error = resp::root_error(error_text(reply));
+  slot.error = as_worded(resp::reason_of(error), error);
+  const Reach reach = reach_of(table_, write.command());
+  slot.keys.insert(reach.keys.begin(), reach.keys.end());
+  slot.any_key |= reach.any_key;
+  for (Request* behind = write.later; behind != nullptr && !QUORATE_BROKEN("N7_oom_chain");
+       behind = behind->later)
+    refuse_if_dependent(*behind, slot);
+}
+
+void NoRoom::judge(Request& request, std::uint64_t position) {
+  const auto found = slots_.find(request.command().slot);
+  if (found != slots_.end() && found->first != kNoSlot && position < found->second.until &&
+      !QUORATE_BROKEN("N7_oom_input"))
+    refuse_if_dependent(request, found->second);
+}
+
+void NoRoom::refuse_if_dependent(Request& request, FullSlot& slot) const {
+  const Reach reach = reach_of(table_, request.command());
+  const auto is_refused = [&](std::size_t key) { return slot.keys.contains(key); };
+  if (reach.adds_nothing && !slot.any_key && std::ranges::none_of(reach.keys, is_refused)) return;
+  slot.keys.insert(reach.keys.begin(), reach.keys.end());
+  slot.any_key |= reach.any_key;
+  const bool is_exec = request.command().preamble_commands != 0;
+  request.trouble.last_word = std::make_unique<resp::Refusal>(
+      is_exec ? resp::Refusal(resp::Reason::kDiscarded, {slot.error.text}) : slot.error);
+  if (Sent* const sent = request.sent()) sent->overtaken = true;
 }
 
 }  // namespace quorate::gateway

@@ -22,6 +22,7 @@ class Application final : public gateway::SocketUser {
     return {"ONCE", key + "token", "600000", "INCR", key + "count"};
   }
   void stop() { stopped_ = true; }
+  void send_in_one_piece() { wire_.splits_writes = false; }
   void hang_up();
   bool connected() const { return wire_.open(); }
   bool waiting() const { return connected() && !awaited_.empty(); }

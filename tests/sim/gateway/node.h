@@ -59,6 +59,7 @@ class Node final : public commands::Host {
   Epoch own_epoch;                            // Its shard's, while it leads.
   bool up = true;
   bool refuses_writes = false;
+  bool is_full = false;
   bool fickle = false;  // It refuses some requests at random.
   // With this, it tells gateways of waits and costs, and sheds at random for those that shed themselves.
   Duration time_per_request{};
@@ -91,7 +92,7 @@ class Node final : public commands::Host {
 
   Instant clock() override { return stage_.now(); }
   ShardId shard() override { return ShardId(number / kCopies); }
-  bool out_of_memory() override { return false; }
+  bool out_of_memory() override { return is_full; }
   bool is_open(std::optional<Slot> slot, bool write) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override {

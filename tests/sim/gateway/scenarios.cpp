@@ -211,6 +211,39 @@ void publisher_keeps_its_turns_at_the_new_gateway(Scene& scene) {
     scene.stage.violate("a publisher lost its turns", std::to_string(after.number));
 }
 
+// Whatever makes the gateway hold the rest of a pipeline back, none of it may pass the refused write.
+void pipeline_meets_a_full_shard(Scene& scene) {
+  using Commands = std::vector<std::vector<std::string>>;
+  const std::string key = "{" + scene.key_in(scene.cluster.slots_of(0)) + "}", other = key + "other";
+  const std::string far = scene.key_in(scene.cluster.slots_of(1));
+  Application& client = scene.connect();
+  client.send_in_one_piece();
+  const auto send_any = [&](const std::vector<Commands>& choices) {
+    const Operation* last = nullptr;
+    for (const auto& command : scene.stage.pick(choices)) last = &client.send(command);
+    return last;
+  };
+  scene.call(client, {"MSET", key, "old", other, "old"});
+  scene.cluster.for_each_node([](Node& node) { node.is_full = true; });
+  if (scene.stage.random.chance(0.3)) scene.cluster.lose_replies(10ms);
+  const Operation& write = client.send({"SET", key, "new"});
+  send_any({{},
+            {{"WAIT", "0", "0"}},
+            {{"PUBLISH", "news", "set"}},
+            {{"DBSIZE"}},
+            {{"BLPOP", far, "0.01"}},
+            Commands(600, {"GET", far})});
+  const Operation& unrelated = client.send({"DEL", other});
+  const resp::Reply& behind =
+      scene.await(*send_any({{{"DEL", key}}, {{"DEL", far, key}}, {{"MULTI"}, {"DEL", key}, {"EXEC"}}}));
+  if (!write.reply.text.starts_with("OOM"))
+    throw Violation{"the scenario went another way", write.reply.text};
+  if (!behind.is_error() || scene.cluster.read({"GET", key}).text != "old")
+    return scene.stage.violate("a request overtook a write that found no room", behind.describe());
+  if (unrelated.reply.integer != 1 || scene.call(client, {"DEL", key}).integer != 1)
+    throw Violation{"a deletion was refused for nothing", unrelated.reply.describe()};
+}
+
 // A client that talks to forwarders directly.
 struct Traveller final : gateway::Origin {
   Traveller() { id = 1'000'000; }
@@ -271,7 +304,7 @@ Result run_scenarios(std::uint64_t seed, Detail detail) {
         consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
         function_reaches_a_new_shard, write_in_doubt_arrives_late<false>, write_in_doubt_arrives_late<true>,
         wait_covers_writes_at_the_old_gateway, publisher_keeps_its_turns_at_the_new_gateway,
-        client_moves_to_another_forwarder}) {
+        client_moves_to_another_forwarder, pipeline_meets_a_full_shard}) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);
