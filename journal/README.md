@@ -264,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Migrate wrote to the target after it had sent the clients there, and ignored nohup](bug-migrate-writes-after-its-all-clear.md)
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A gateway's subscribers missed messages as they moved, and stayed open](bug-moving-subscribers-miss-messages.md)
+- [A following backup read on across a recovery](bug-backup-crosses-a-recovery.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders won in cases that the nodes could tell apart](bug-older-folders-that-could-be-told.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)

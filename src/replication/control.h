@@ -82,6 +82,7 @@ struct View {
   std::optional<Offset> anchor;      // While the shard may have a logger: where its tail must begin (L2).
   std::optional<TailSource> splice;  // While the shard has no live copy: a tail for this copy to append (L4).
   bool wants_no_copy = false;        // It has them all, well placed, and none is about to leave.
+  Tenure recovery;                   // That an operator's latest recovery began, or zero.
 
   bool lacks_full_copies() const { return in_sync.size() < min_copies; }
   bool takes_writes() const { return !lacks_full_copies() || logger; }

@@ -206,3 +206,33 @@ def test_only_the_keys_that_match_are_put_back(make_cluster, folder):
     assert client.pipeline(("GET", f"wallet:{{{n}}}") for n in range(120)) == ["900"] * 30 + ["5900"] * 90
     assert client.call("LLEN", "hold:queue") == 99_999
     cluster.wait_identical()
+
+
+def test_a_moment_whose_writes_a_recovery_dropped_unread_is_refused(make_cluster, folder):
+    source, target = make_cluster(shards=3, replicas=1), make_cluster(shards=1, replicas=0)
+    key, (primary, behind), seed = source.key(0), source.copies(0), source.primary(1)
+    with Following(source, folder / "backup", address=seed.address) as backup:
+        wait_until(lambda: source.call("SET", key, "kept") == "OK", "a write")
+        saved = backup.wait_saved()
+        backup.kill()
+
+        behind.kill()
+        wait_until(lambda: source.call("SET", key, "dropped") == "OK", "a write on one copy")
+        dropped = next_moment()
+        primary.kill()
+        behind.start()
+
+        def has_a_choice():
+            return any(shard["choice"] for shard in (seed.admin("RECOVER") or {}).get("shards", []))
+
+        wait_until(has_a_choice, "a dead shard with a survivor")
+        source.run("recover", seed.address, "--yes", *source.gone())
+        wait_until(lambda: behind.call("GET", key) == "kept", "the recovered shard")
+        backup.start()
+        latest = backup.wait_saved()
+
+    refused = restore(target, backup.folder, dropped, check=False)
+    assert refused.returncode != 0 and "does not cover" in refused.stderr
+    for moment in saved, latest:
+        restore(target, backup.folder, moment)
+        assert target.call("GETDEL", key) == "kept"

@@ -257,6 +257,10 @@ void Assignment::order_view(const Record& record) {
   if (holds_last_data() && status_->holding.shard != view.shard) view.may_rebuild = false;
   view.third_level = map_.level() >= kThirdProtocolLevel;
   view.wants_no_copy = wants_no_copy(map_, record);
+  for (const replication::Revival& revival : record.revivals) {
+    // One that only took stray slots from the shard has begun no tenure.
+    if (revival.tenure <= record.tenure) view.recovery = revival.tenure;
+  }
   view.contested = !record.eligible.empty();
   if (view.contested)
     view.min_copies = std::max(view.min_copies, 2U);  // Also if the minimum has since fallen.

@@ -71,8 +71,12 @@ void Sender::locate(const Part& part, const SlotSet& owned) {
   ready_.emplace_back(Loss{left, "their shard's history does not reach the last change that was read"});
 }
 
+// C5: the stream reads on across a recovery as if the writes that it dropped had never been acknowledged.
 void Sender::start_at(Offset offset, Start start) {
-  if (offset >= context_.copy.stream().backlog.start() || context_.copy.log_index().find(offset)) {
+  const replication::Stream& stream = context_.copy.stream();
+  if (stream.history.position(offset).tenure < context_.view->recovery && !QUORATE_BROKEN("C5_recovery")) {
+    ready_.emplace_back(Loss{start.slots, "a recovery of their shard may have dropped changes"});
+  } else if (offset >= stream.backlog.start() || context_.copy.log_index().find(offset)) {
     starts_.emplace(offset, std::move(start));
   } else {
     ready_.emplace_back(Loss{start.slots, "their shard no longer has that part of its log"});

@@ -2,6 +2,7 @@
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
 // with the rule intact.
 #include "sim/hooks.h"
+#include "sim/stories/feeds.h"
 #include "sim/stories/loggers.h"
 #include "sim/stories/lone_copies.h"
 #include "sim/stories/membership.h"
@@ -632,6 +633,7 @@ const std::map<std::string, Telling> kStories{
       "an older folder beat an intact one, and brought back a dead write"}},
     {"S2_tenure", {a_deposed_primary_hears_of_a_record_with_none_of_its_followers, kLostWrite}},
     {"S4_highest", {a_follower_still_hears_its_deposed_primary, "a shard stays short of copies"}},
+    {"C5_recovery", {a_recovery_drops_writes_while_a_reader_is_away, kFeedHidesLoss}},
     {"S2_newer", {an_admission_outlasts_another_ballot, "an in-sync copy lacks an answered command"}},
     {"S9_drained", {a_hand_over_under_load_drops_no_copy, "a hand-over dropped a copy"}},
     {"S11_seal", {a_ballot_races_a_stalled_renewal, kLostWrite}},
