@@ -67,6 +67,20 @@ Twenty runs of the cluster tests on busy cores found two more faults, each in 3 
 
 A command that tells each node to accept its folder was considered. It would be a second way to say "these are the latest", with a message of its own. `quorate recover` already gives each dead shard to its latest log, so it only had to say that nothing is at risk. Where a beat shows the folders to be older, it says that instead.
 
+## A folder that is copied before its first beat
+
+A test of rings copied a folder just after its cluster's first write, and the copy was once served as current. The first seal waited for a verdict and for an idle vote table, and writes waited for neither.
+
+| Option | Verdict |
+| --- | --- |
+| Hold votes and writes until the first seal | A full disk can save votes, whose space is reserved, but not a first seal. At the end of an upgrade such a node would stop voting |
+| Seal the folder when the node starts, with no verdict | Chosen. It needs no wait, and changes no message's timing |
+
+This is not `DRAFT_F1_RESEALS`. A blank seal says that the votes and the log are unsealed, so it can only add doubt, and it never replaces a seal that has a beat or that has just exposed a copy.
+In a cluster below level 3 it is neither written nor heeded, so folders can still be moved as under 0.2.1. It costs a few syncs at a folder's first start.
+
+A story loses an acknowledged write under `F1_blank`. `test_a_folder_that_was_copied_before_its_first_beat_is_known_as_a_copy` failed before, and the test of rings no longer waits for a seal.
+
 ## Left as it was
 
 Receipts, the margin, R2's attendance, R3 and R5 are needless for sealed folders, about 700 lines by estimate. They stay, since nodes of 0.2.1 and unsealed folders depend on them.

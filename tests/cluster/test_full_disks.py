@@ -281,7 +281,6 @@ def test_the_rings_of_deleted_folders_leave_room_and_that_of_a_moved_one_stays_w
     node.start()
     cluster.create(1, 0)
     assert cluster.call("SET", "fare", "\0" * 20_000 + "12.50") == "OK"
-    wait_until(lambda: any(any(file.read_bytes()) for file in (folder / "first").glob("seal.?")), "a seal")
     node.kill()
     shutil.copytree(folder / "first", moved)
     shutil.rmtree(folder / "first")

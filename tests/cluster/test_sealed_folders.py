@@ -161,3 +161,16 @@ def test_a_single_node_comes_back_from_a_power_cut(make_cluster):
         cluster.start()
         assert cluster.call("GET", "key", timeout=10) == value
     assert len(list(cluster.nodes[0].dir.glob("stamp-*"))) <= 2
+
+
+def test_a_folder_that_was_copied_before_its_first_beat_is_known_as_a_copy(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    (node,) = cluster.nodes
+    node.restart(empty=True)
+    node.kill()
+    original = node.dir.rename(node.dir.with_name("original"))
+    shutil.copytree(original, node.dir)
+    node.start()
+    wait_until(lambda: "copied, moved or put back" in node.log(), "the node to doubt its folder")
+    cluster.create(1, 0)
+    set_all(cluster, ["key"], "kept")

@@ -61,6 +61,9 @@ Process::Process(World& world, Machine& machine)
                      .zone = machine.zone};
   boot.files.receipt = machine.receipt;
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
+  if (const std::optional<std::string> state = agent_->first_seal();
+      state && world.plan.folders != Folders::kUnsealed && machine.disk_trouble == DiskTrouble::kNone)
+    machine.folder.seal = {cluster::FoundSeal::Match::kYes, state};
   data_ = std::make_unique<DataSide>(world, *this, store_->disk());
   for (Thread* thread : threads(Part::kAll)) thread->wake();
 }

@@ -34,9 +34,16 @@ void SealKeeper::load(const FoundSeal& found, bool new_id) {
   ledger_.restore(std::exchange(state_.kept, {}));
   needs_match_ = found.match == Match::kButForTimes;
   if (found.match == Match::kUnknown) unseal(state_);
-  if (saved && found.match == Match::kNo && !QUORATE_BROKEN("F1_seal"))
+  // Below the third protocol level a folder may be moved freely, as it may under 0.2.1.
+  const bool may_move = found_beat_ == 0 && !may_be_in_force();
+  if (saved && found.match == Match::kNo && !may_move && !QUORATE_BROKEN("F1_seal"))
     doubt("its files are not the ones that this node sealed, so it has been copied, moved or put back");
   store_.set_standing(shown(state_.votes));
+}
+
+std::optional<std::string> SealKeeper::blank_seal() const {
+  if (found_beat_ != 0 || doubted_ || !may_be_in_force() || QUORATE_BROKEN("F1_blank")) return std::nullopt;
+  return stored(SealState());
 }
 
 void SealKeeper::doubt(std::string_view why) {

@@ -24,6 +24,8 @@ class SealKeeper {
         inquiry_(map, timing, timers, outbox, restart_wait) {}
 
   void load(const FoundSeal& found, bool new_id);  // After the store has loaded.
+  // For a folder that has never been judged: a seal that vouches for nothing, but tells it from its copies.
+  std::optional<std::string> blank_seal() const;
   void on(const Sender& from, const Beat& beat);
   void on(const Sender& from, const LastBeat& last);
   void on(const replication::Status& status);
@@ -47,6 +49,9 @@ class SealKeeper {
 
  private:
   bool in_force() const { return map_.level() >= kThirdProtocolLevel; }
+  bool may_be_in_force() const {
+    return map_.formed() ? in_force() : map_.self().highest_level >= kThirdProtocolLevel;
+  }
   Standing shown(Standing saved) const;
   void doubt(std::string_view why);
   void doubt_log();

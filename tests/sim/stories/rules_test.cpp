@@ -562,6 +562,7 @@ const std::map<std::string, Telling> kStories{
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
     {"F1_seal", {[] { every_folder_is_put_back(1); }, kLostWrite}},
+    {"F1_blank", {folders_are_copied_before_their_first_beat, kLostWrite}},
     {"F1_carry", {[] { every_folder_is_put_back(2); }, kLostWrite}},
     {"F2_beat", {[] { a_shards_disks_are_put_back(0, false); }, kLostWrite}},
     {"F2_early", {[] { a_shards_disks_are_put_back(20, false); }, kLostWrite}},

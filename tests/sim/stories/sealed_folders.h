@@ -4,6 +4,7 @@
 namespace quorate::sim {
 
 void every_folder_is_put_back(unsigned lives);
+void folders_are_copied_before_their_first_beat();
 void a_shards_disks_are_put_back(unsigned lives_alone, bool answers_are_late);
 void a_copy_that_was_dropped_meets_copies_of_its_mates();
 void one_disk_is_put_back_unseen_and_comes_back_alone();

@@ -49,12 +49,10 @@ std::map<Slot, Value> values_held(Story& story) {
   return values;
 }
 
-}  // namespace
-
-void every_folder_is_put_back(unsigned lives) {
-  Story story(impatient({}));
+void put_every_folder_back(Story& story, unsigned lives) {
   shut_down_all(story);
   take_backups(story, story.all());
+  story.filter = {};
   story.heal();
   power_off(story, story.all());
   restore_backups(story, story.all());
@@ -65,6 +63,23 @@ void every_folder_is_put_back(unsigned lives) {
     story.run_for(3 * kShortWait);
   }
   EXPECT_THAT(ask(story, 0, "STATUS").text, testing::HasSubstr("copied, moved or put back"));
+}
+
+}  // namespace
+
+void every_folder_is_put_back(unsigned lives) {
+  Story story(impatient({}));
+  put_every_folder_back(story, lives);
+}
+
+// No node hears which beats its keepers have, so none is judged, though the cluster serves.
+void folders_are_copied_before_their_first_beat() {
+  Story story(impatient({}), [](Story& unformed) {
+    unformed.drop<cluster::LastBeat>([](NodeNumber, NodeNumber, const auto&) { return true; });
+    power_off(unformed, unformed.all());  // A folder's first run asks no keeper.
+    power_on(unformed, unformed.all());
+  });
+  put_every_folder_back(story, 1);
 }
 
 void a_shards_disks_are_put_back(unsigned lives_alone, bool answers_are_late) {

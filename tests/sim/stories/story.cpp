@@ -37,7 +37,9 @@ void tell_with_any_folders(void (*story)()) {
   }
 }
 
-Story::Story(const Plan& plan) : World(as_told(plan), wanted_detail()), clients(*this) {
+Story::Story(const Plan& plan, void (*before_creation)(Story&))
+    : World(as_told(plan), wanted_detail()), clients(*this) {
+  if (before_creation != nullptr) before_creation(*this);
   create_cluster(*this);
   clients.start();
   run_for(1s);

@@ -33,7 +33,7 @@ inline void expect_failure(bool right, std::string_view outcome) {
 
 class Story : public World {
  public:
-  explicit Story(const Plan& plan);
+  explicit Story(const Plan& plan, void (*before_creation)(Story&) = nullptr);
 
   Instant now() const { return stage.now(); }
   const cluster::Record& record(unsigned shard) const;
