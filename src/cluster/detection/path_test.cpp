@@ -140,8 +140,10 @@ Duration PathTest::over_groups(Path path, int percent, Duration span, Instant no
 std::optional<Duration> PathTest::steadily_slow(Instant now) const {
   for (const replication::SteadyTest& test : replication::kSteadyTests) {
     const Duration span = kSteadySlice * static_cast<int>(test.slices);
+    // Stalls that strike all machines alike may touch most of a few groups by chance, but seldom every one.
+    const int suspect_percent = test.contrast > 0 ? 0 : 25;
     const auto slower = [&](Duration over, int control_percent) {
-      return over_groups(kSuspect, 25, over, now) >
+      return over_groups(kSuspect, suspect_percent, over, now) >
              test.bar(over_groups(kControl, control_percent, over, now), margin_);
     };
     if ((host_is_slow_ || !test.if_host_is_slow) && first_answer_[kSuspect] <= now - span &&

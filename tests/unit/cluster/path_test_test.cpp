@@ -99,6 +99,10 @@ TEST(PathTest, StallsThatAreSeldomOrSharedAreNoStutter) {
   EXPECT_NE(examine(stalls(80ms, 100ms), stalls(60ms, 110ms), kFloorAmidNoise), kWorse);
 }
 
+TEST(PathTest, ASecondInWhichBriefStallsStrikeOneMachineMoreOftenIsNoPlainDelay) {
+  EXPECT_NE(examine(stalls(20ms, 40ms), stalls(20ms, 100ms), kFloorAmidNoise, 1s / kEvery), kWorse);
+}
+
 TEST(PathTest, AnswersThatOvertakeEachOtherAfterAStallAreNoLosses) {
   PathTest test(5ms, 100ms);
   Instant now{1s};
