@@ -118,6 +118,7 @@ Prepared Parts::resolve(Args args) const {
 }
 
 void Parts::run(Call& call) {
+  monitors.show(call);
   const std::size_t mark = call.reply.mark();
   if (options.read_only && (call.command.flags & (kWrite | kRunsOthers)) == kWrite) [[unlikely]] {
     stop("ERR This cluster is set to read-only, and refuses every write; see quorate unfence");

@@ -84,6 +84,7 @@ void Executor::open(Session& session) {
 }
 
 void Executor::close(Session& session) {
+  parts_->monitors.forget(session);
   parts_->sessions.erase(&session);
   parts_->transactions.end(session);
   parts_->channels.forget(session);

@@ -30,6 +30,7 @@ Family stream_pending_commands();
 Family connection_commands();
 Family introspection_commands();
 Family hot_key_commands();
+Family monitor_commands();
 Family acl_commands();
 Family transaction_commands();
 Family once_commands();
@@ -66,6 +67,7 @@ inline std::vector<Family> builtin_families() {
       connection_commands(),
       introspection_commands(),
       hot_key_commands(),
+      monitor_commands(),
       acl_commands(),
       transaction_commands(),
       once_commands(),

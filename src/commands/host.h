@@ -95,6 +95,8 @@ class Host {
   virtual bool was_handed_over(Slot /*slot*/) { return false; }
   // The client, as CLIENT INFO shows it.
   virtual std::string describe(const Session& /*session*/) { return {}; }
+  // Where the running command has come from.
+  virtual std::string sender_address(const Session& /*session*/) { return {}; }
   // Adds what the running command has done to the node's history. `what` holds no secret, key or rule.
   enum class Deed { kFlush, kUser };
   virtual void record(const Session& /*session*/, Deed /*deed*/, std::string_view /*what*/) {}

@@ -11,6 +11,7 @@
 #include "commands/executor.h"
 #include "commands/hot_keys.h"
 #include "commands/lua/time_budget.h"
+#include "commands/monitors.h"
 #include "commands/notifier.h"
 #include "commands/once.h"
 #include "commands/publisher_order.h"
@@ -136,6 +137,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::map<std::string, std::uint64_t> errors;
   Users users;
   DenialLog denials;
+  Monitors monitors;
   absl::flat_hash_set<Session*> sessions;
   Transactions transactions{options.seed};
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.

@@ -61,6 +61,7 @@ struct Session {
   std::uint64_t id = 0;  // Set by the server.
   std::string name;
   resp::Protocol protocol = resp::Protocol::kResp2;
+  bool monitoring = false;
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, so a replica answers its reads.
   bool in_multi = false;

@@ -179,6 +179,7 @@ void exec(Call& call) {
   const auto mode = [&] { return std::pair(call.session.protocol, call.session.subscription_counts()); };
   const auto before = mode();
   run_queued(call, *call.session.transaction);
+  call.executor.parts().monitors.show_exec(call);
   // Only data can be taken back, and the client would not know how to read what follows.
   if ((call.executor.parts().current.stopped || call.reply.overflowed()) && mode() != before)
     call.session.closing = true;

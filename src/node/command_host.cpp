@@ -87,6 +87,13 @@ std::string CommandHost::describe(const commands::Session& session) {
   return std::string(os::trimmed(describe_client(static_cast<const Connection&>(session))));
 }
 
+// A link may name its client with any bytes. Clients expect a port, also where a replica has passed a read
+// on.
+std::string CommandHost::sender_address(const commands::Session& session) {
+  std::string address = parts_.dispatcher.sender(session).address;
+  return address.empty() ? "replica:0" : commands::is_printable_word(address) ? address : "unknown:0";
+}
+
 void CommandHost::record(const commands::Session& session, Deed deed, std::string_view what) {
   recorder(session).record(deed == Deed::kFlush ? cluster::EventKind::kFlush : cluster::EventKind::kUser,
                            what);

@@ -72,6 +72,7 @@ class CommandHost final : public FamilyHost {
     return parts_.messenger.audience_beyond(shard, channel);
   }
   std::string describe(const commands::Session& session) override;
+  std::string sender_address(const commands::Session& session) override;
   void record(const commands::Session& session, Deed deed, std::string_view what) override;
   void disconnect(commands::Session& session) override;
   void log(std::string_view line) override;

@@ -41,7 +41,8 @@ def test_plain_and_cluster_clients_reach_every_key(cluster, io):
     assert [int(clustered.get(f"k{n}")) for n in range(100)] == list(range(100))
     assert [node.port for node in clustered.get_nodes()] == [gateway.port]
     assert all(node.call("DBSIZE") > 10 for node in cluster.nodes) and plain.dbsize() == 100
-    assert plain.info()["tcp_port"] == gateway.port and "db0" not in plain.info()
+    assert plain.info()["tcp_port"] == gateway.port
+    wait_until(lambda: plain.info().get("db0", {}).get("keys") == 100, "the keys of every shard")
     large = b"x" * 20_000_000
     assert plain.set("large", large) and plain.get("large") == large
 

@@ -82,6 +82,15 @@ void Call::send(Command& request) const {
   submit(request);
 }
 
+Command& Call::aside(ShardIndex shard, std::initializer_list<std::string_view> words) const {
+  Command& request = parts.forwarder.blank();
+  request.pinned_shard = shard;
+  request.hasty = true;
+  request.argument_count = words.size();
+  append_bulks(request.arguments, words);
+  return request;
+}
+
 void Call::send_all(std::span<Command* const> requests, Combine combine) const {
   const Ticket ticket = client.replies.reserve();
   client.gathers[ticket] = {std::vector<std::string>(requests.size()), requests.size(), std::move(combine)};

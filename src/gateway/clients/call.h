@@ -47,6 +47,8 @@ struct Call {
   // A request for the call's slot, of the kind that its command is, with the given arguments or its own.
   Command& request(Args arguments) const;
   Command& request() const;
+  // A question of the gateway's own, which soon fails if the shard is in trouble.
+  Command& aside(ShardIndex shard, std::initializer_list<std::string_view> words) const;
   // Its reply is the call's.
   void send(Command& request) const;
   // Their replies are combined into the call's.

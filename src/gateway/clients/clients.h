@@ -6,6 +6,7 @@
 
 #include "base/connection_quota.h"
 #include "gateway/clients/call.h"
+#include "gateway/clients/key_census.h"
 #include "gateway/clients/turns.h"
 #include "memory/client_room.h"
 
@@ -30,6 +31,7 @@ class Clients {
   const ById& all() const { return clients_; }
   std::size_t open() const { return open_; }  // Not counting those on trial.
   std::size_t memory() const { return memory_; }
+  KeyCensus& census() { return census_; }
   memory::ClientRoom& room() { return room_; }
   Parts& parts() { return parts_; }
   Turns& turns() { return turns_; }
@@ -96,6 +98,7 @@ class Clients {
   ConnectionQuota link_quota_;
   std::size_t memory_ = 0;
   memory::ClientRoom room_;
+  KeyCensus census_;
   std::vector<Client*> listed_;
   std::vector<Client*> looking_;
   const std::shared_ptr<Login> anonymous_;

@@ -127,7 +127,12 @@ void point_to_tool(Call& call) {
                         call.command.name));
 }
 
+void point_to_monitor(Call& call) {
+  call.fail("ERR MONITOR shows one node. To watch them all, give this address to quorate monitor");
+}
+
 constexpr Rule kInspectionRules[] = {
+    {"monitor", point_to_monitor},
     {"cluster|slot-stats", slot_stats, Rule::kAfterOthers},
     {"quorate|hotkeys", hotkeys, Rule::kAfterOthers},
     {"acl|log", acl_log, Rule::kAfterOthers},

@@ -13,15 +13,6 @@ std::uint8_t rivals_of(Command::Route route) {
                             : 0;
 }
 
-Command& aside(const Call& call, ShardIndex shard, std::initializer_list<std::string_view> words) {
-  Command& request = call.parts.forwarder.blank();
-  request.pinned_shard = shard;
-  request.hasty = true;
-  request.argument_count = words.size();
-  append_bulks(request.arguments, words);
-  return request;
-}
-
 // A reply does not show that its messages have arrived, so those of another shard could overtake them.
 // Their subscribers would then be closed.
 bool await_delivery(Call& call, Command::Route route) {
@@ -39,7 +30,7 @@ bool await_delivery(Call& call, Command::Route route) {
   std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
     published.erase(shard);
-    requests.emplace_back(&aside(call, shard, {"GATEWAY", "DELIVERED", "0"}))->polls = true;
+    requests.emplace_back(&call.aside(shard, {"GATEWAY", "DELIVERED", "0"}))->polls = true;
   }
   call.send_all(requests, [](std::span<const std::string> /*parts*/, resp::Writer& /*reply*/) {});
   call.run_alone();
@@ -83,7 +74,7 @@ void publish(Call& call) {
   if (map.active().size() < 2 || call.shard() == kNoShard || hub == kNoShard ||
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return call.send(message);
-  Command& count = aside(call, hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
+  Command& count = call.aside(hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
   call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
     parts[0].starts_with(':') && parts[1].starts_with(':')
         ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))

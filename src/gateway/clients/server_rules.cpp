@@ -82,12 +82,27 @@ void role(Call& call) {
   call.reply.array(0);
 }
 
-// One node's figures, less those that would send a client to other nodes or pass for the whole cluster's.
+std::vector<ShardIndex> shards_to_count(const Call& call) {
+  const auto names = [&](std::string_view section) {
+    return std::ranges::any_of(call.args,
+                               [&](std::string_view word) { return commands::is_word(word, section); });
+  };
+  const bool afresh = names("keyspace") || names("all") || names("everything");
+  if (!afresh && call.size() > 1 && !names("default")) return {};
+  return call.client.clients.census().begin(call.parts.map, afresh, call.now);
+}
+
+// One node's figures, less those that would send a client to other nodes, and with the whole cluster's keys.
 void server_info(Call& call) {
   const std::string own = fmt::format("connected_clients:{}\r\n", call.client.clients.open());
   const std::string port = fmt::format("tcp_port:{}\r\n", call.client.endpoints.local.port);
-  const std::array requests{&call.request()};
-  call.send_all(requests, [own, port](std::span<const std::string> parts, resp::Writer& reply) {
+  const std::vector<ShardIndex> counted = shards_to_count(call);
+  std::vector requests{&call.request()};
+  for (const ShardIndex shard : counted) requests.push_back(&call.aside(shard, {"INFO", "KEYSPACE"}));
+  KeyCensus& census = call.client.clients.census();
+  const ShardMap& map = call.parts.map;
+  call.send_all(requests, [=, &census, &map](std::span<const std::string> parts, resp::Writer& reply) {
+    for (std::size_t i = 0; i < counted.size(); ++i) census.note(counted[i], parts[i + 1]);
     std::string_view bytes = parts.front();
     resp::Token token;
     resp::read_token(bytes, token);
@@ -103,6 +118,7 @@ void server_info(Call& call) {
               : line.starts_with("tcp_port:")         ? port
               : line.starts_with("connected_slaves:") ? "connected_slaves:0\r\n"
                                                       : line;
+      if (line.starts_with("# Keyspace")) text += census.lines(map);
     }
     reply.verbatim(text);
   });

@@ -79,7 +79,7 @@ std::optional<ConnectionQuota::Use> Clients::use_of(std::uint64_t id) const {
   const bool taken = client.extras_or_null && !client.extras_or_null->share_of.empty();
   if (client.quota != Connection::Quota::kOrdinary || !(client.authenticated || taken)) return std::nullopt;
   const bool in_use = client.state != Connection::State::kRunning || client.has_held_replies() ||
-                      client.subscriptions || client.gateway;
+                      client.subscriptions || client.gateway || client.monitoring;
   return ConnectionQuota::Use{taken ? client.extras_or_null->share_of : client.user->name,
                               !taken && client.user->powerless, in_use, client.active_at};
 }
@@ -239,7 +239,7 @@ void Clients::close_idle(Instant now) {
   std::vector<Connection*> idle;
   for (const auto& [id, client] : open_) {
     const bool quiet = client->state == Connection::State::kRunning && client->unsent() == 0 &&
-                       !client->subscriptions && !client->gateway && !client->tool;
+                       !client->subscriptions && !client->gateway && !client->tool && !client->monitoring;
     if (client->authenticated) client->trusted_at = now;
     const bool stranger = !client->authenticated && now - client->trusted_at > kTimeToAuthenticate;
     if (stranger || (limited && quiet && now - client->active_at > settings_.idle_timeout))

@@ -25,7 +25,7 @@ std::string local_text(const Connection& client) {
 long long seconds_since(Instant then) { return to_millis(os::now() - then) / 1000; }
 
 std::string describe(const Connection& client) {
-  std::string flags;
+  std::string flags = client.monitoring ? "O" : "";
   if (client.subscriptions) flags += 'P';
   if (client.in_multi) flags += 'x';
   if (client.blocked || client.state == Connection::State::kDeferred) flags += 'b';

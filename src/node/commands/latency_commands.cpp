@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "commands/access/users.h"
+#include "commands/shown_arguments.h"
 #include "node/commands/families.h"
 
 namespace quorate::node {
@@ -18,7 +19,7 @@ void write_arguments(Call& call, const SlowLog::Entry& entry) {
   const std::size_t name_words = container_name(*entry.command) == entry.command->name ? 1 : 2;
   call.reply.array(entry.arguments.size());
   for (std::size_t i = 0; i < entry.arguments.size(); ++i)
-    call.reply.bulk(i < name_words ? entry.arguments[i] : "(redacted)");
+    call.reply.bulk(i < name_words ? entry.arguments[i] : kRedacted);
 }
 
 void slowlog_get(Call& call) {

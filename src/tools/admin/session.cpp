@@ -7,13 +7,19 @@ constexpr Duration kTimeout = 10s;
 
 }  // namespace
 
+std::vector<Address> live_nodes(const Json& status) {
+  std::vector<Address> nodes;
+  for (const Json& node : status.value("nodes", Json::array())) {
+    if (!node.at("failed")) nodes.push_back(client::parse_address(node.at("address")));
+  }
+  return nodes;
+}
+
 Session::Session(const Address& address, client::Access access)
     : access_(std::move(access)),
       client_(std::in_place, address, access_, kTimeout),
-      status_(administer(*client_, "STATUS")) {
-  for (const Json& node : status_.value("nodes", Json::array())) {
-    if (!node.at("failed")) nodes_.push_back(client::parse_address(node.at("address")));
-  }
+      status_(administer(*client_, "STATUS")),
+      nodes_(live_nodes(status_)) {
   if (nodes_.empty()) nodes_.push_back(address);
 }
 

@@ -7,6 +7,8 @@
 
 namespace quorate::tools {
 
+std::vector<Address> live_nodes(const Json& status);
+
 class Session {
  public:
   // Throws RefusedError or ConnectionError if that first node does not give its STATUS.
