@@ -157,6 +157,15 @@ def test_the_tool_follows_a_failover_and_a_new_node(make_cluster, folder):
         tool.wait()
 
 
+def test_the_tool_ends_when_its_output_is_closed(node):
+    with subprocess.Popen([QUORATE, "monitor", node.address], stdout=subprocess.PIPE) as tool:
+        tool.stdout.close()
+        try:
+            wait_until(lambda: node.call("PING") and tool.poll() == 1, "the tool to end")
+        finally:
+            tool.kill()
+
+
 def test_a_gateway_counts_the_keys_of_every_shard_though_one_is_down(make_cluster):
     cluster = make_cluster(shards=3, replicas=0)
     gateway = cluster.add_gateway()

@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <cstdio>
 #include <future>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include "client/client.h"
 
@@ -71,6 +73,7 @@ void monitor_cluster(Session& session, const std::optional<std::string>& pattern
           std::async(std::launch::async, [&, node] { watch.run(node, session.access(), command, stopped); });
     }
     std::this_thread::sleep_for(kLookForNodesEvery);
+    if (std::ferror(stdout) != 0) throw std::runtime_error("cannot write to standard output");
     for (auto& [node, watch] : watches) {
       if (watch.thread.valid() && watch.thread.wait_for(0s) == std::future_status::ready) watch.thread.get();
     }
