@@ -144,6 +144,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [http-on-the-client-port](http-on-the-client-port.md) | Serve HTTP on the client port |
 | [service-unit](service-unit.md) | Report READY on listening, and wait by a separate command |
 | [a-history-that-lasts](a-history-that-lasts.md) | Keep events in a file, and let a gateway name its client in a prefix |
+| [monitor](monitor.md) | Filter commands at the node, and count a gateway's keys without waiting |
 | [rolling-updates](rolling-updates.md) | Say when a node is ready, and when it may stop |
 | [target-belongs-to-the-migration](target-belongs-to-the-migration.md) | Hold a migration's slots until the cut-over |
 - [Running under Kubernetes](kubernetes.md)
