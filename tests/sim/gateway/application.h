@@ -24,6 +24,7 @@ class Application final : public gateway::SocketUser {
   void stop() { stopped_ = true; }
   void send_in_one_piece() { wire_.splits_writes = false; }
   void hang_up();
+  const Wire& wire() const { return wire_; }
   bool connected() const { return wire_.open(); }
   bool waiting() const { return connected() && !awaited_.empty(); }
 

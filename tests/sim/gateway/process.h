@@ -1,6 +1,8 @@
 // A gateway's core, on simulated sockets and simulated time.
 #pragma once
 
+#include <algorithm>
+
 #include "gateway/clients/handover.h"
 #include "gateway/gateway.h"
 #include "sim/gateway/cluster.h"
@@ -28,9 +30,13 @@ class GatewayProcess final : gateway::Host {
   }
   // For a connection that was another gateway's.
   gateway::SocketUser& take_in(Wire& wire) {
+    taken_in_.push_back(&wire.peer());
     wire.pass_to([this] { after_event(); });
     wire.pause_input(false);
     return *(wire.user = &core.accept(wire, {}));
+  }
+  auto times_taken_in(const Wire& applications_end) const {
+    return std::ranges::count(taken_in_, &applications_end);
   }
   // It reads none of its present sockets until then, and then reads them in any order.
   void stall_until(Instant until) {
@@ -70,7 +76,8 @@ class GatewayProcess final : gateway::Host {
   const Duration latency_;
   Random random_;
   std::deque<Wire> wires_;
-  std::vector<Wire*> own_wires_;  // The gateway's ends.
+  std::vector<Wire*> own_wires_;       // The gateway's ends.
+  std::vector<const Wire*> taken_in_;  // The applications' ends.
   Instant stalled_until_{};
   Instant wakes_at_ = kNever;
 

@@ -42,6 +42,7 @@ class Trial {
       if (replacing && stage_.random.chance(0.3)) replace();
     }
     if (stage_.random.chance(0.3)) {
+      drained_ = true;
       gateways_.back().core.drain();
       gateways_.back().turn();
     }
@@ -128,13 +129,19 @@ class Trial {
     return std::nullopt;
   }
 
+  // A new client can be passed on before it has subscribed, and a gateway that stops closes all its clients.
+  bool subscriber_is_at_stopped_gateway() const {
+    const Wire& wire = subscriber_->wire();
+    return drained_ && gateways_.back().times_taken_in(wire) > gateways_.front().times_taken_in(wire);
+  }
+
   // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
   // failure is no reason, except below protocol level 3.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
     // Below level 3, a gateway may also close a client that subscribes amid an earlier failure.
     const bool owed = subscriber_ != nullptr && (cluster_.has_places() || news_->done());
-    if (owed && !has_skipped_a_message() && cluster_.keeps_order() &&
+    if (owed && !has_skipped_a_message() && !subscriber_is_at_stopped_gateway() && cluster_.keeps_order() &&
         cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
@@ -199,6 +206,7 @@ class Trial {
   std::deque<Application> applications_;
   Application* subscriber_ = nullptr;
   unsigned feeds_harmed_before_ = 0;
+  bool drained_ = false;
   const Operation* subscription_ = nullptr;
   const Operation* news_ = nullptr;
 };
