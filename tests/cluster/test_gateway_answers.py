@@ -27,7 +27,7 @@ WORDS = [
 # Their answers depend on the node, the time or chance, or they wait, or they change the connection.
 UNLIKE = """acl auth client cluster command config dump fence gateway hello info lastsave latency lolwut memory object quorate quit
     randomkey reset role scan slowlog tagged time wait keys subscribe spop srandmember hrandfield zrandmember ttl expire xadd xinfo
-    xpending bgsave bgrewriteaof blpop brpop blm bzpop bzmpop getex setex once restore hscan sscan zscan""".split()
+    xpending bgsave bgrewriteaof blpop brpop blm bzpop bzmpop getex setex once restore hscan sscan zscan monitor""".split()
 
 
 def commands_of(node):
