@@ -80,6 +80,11 @@ void set_readonly(Call& call) {
   call.reply.ok();
 }
 
+void allow_stale_reads(Call& call) {
+  call.session.stale_reads = true;
+  call.reply.ok();
+}
+
 void time(Call& call) {
   const std::int64_t micros = call.executor.parts().now_us;
   call.reply.array(2);
@@ -107,6 +112,7 @@ constexpr Command kConnectionCommands[] = {
      "Lets a replica answer reads, which are as fresh as the primary's."},
     {"readwrite", 1, kFast | kNoScript, kConnectionGroup, kNoKeys, set_readonly<false>, "",
      "Undoes READONLY."},
+    {"stalereads", 1, kFast | kNoScript | kNoMulti, kConnectionGroup, kNoKeys, allow_stale_reads, "", "Lets a standby cluster answer reads, which may be old. RESET undoes it."},
     {"time", 1, kFast, Group::kServer, kNoKeys, time, "",
      "Returns the cluster's time in seconds and microseconds."},
 };

@@ -78,6 +78,7 @@ void Executor::open(Session& session) {
   session.name.clear();
   session.protocol = resp::Protocol::kResp2;
   session.readonly = false;
+  session.stale_reads = false;
   session.user = parts_->users.find(kDefaultUser);
   session.password = 0;
   session.authenticated = session.user->enabled && session.user->any_password;

@@ -148,6 +148,12 @@ void Executor::Parts::check_time() {
 
 void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
   if (call.reply.overflowed()) stop_for_long_reply();
+  if (current.only_looks && !current.changed_data) [[unlikely]] {
+    // The source may have put off a deadline that has passed here.
+    std::erase_if(messages, [](const Message& message) { return message.reach == Message::Reach::kNode; });
+    messages_before_undo = std::min(messages_before_undo, messages.size());
+    if (!current.stopped) return db.roll_back(), transactions.versions.end_undo(true);
+  }
   if (!current.stopped) {
     transactions.versions.end_undo(false);
     return db.commit();

@@ -100,6 +100,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool blocked = false;
     bool refused = false;  // A script did not start, for a reason that a retry may not meet.
     bool flushed = false;
+    bool only_looks = false;  // It reads a standby, so the keys that it finds expired are put back.
     int logged_lines = 0;
     bool stopped = false;
     bool put_off = false;  // It was stopped for the size of its reply, and its gateway will send it again.

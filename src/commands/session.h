@@ -64,6 +64,7 @@ struct Session {
   bool monitoring = false;
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, so a replica answers its reads.
+  bool stale_reads = false;  // It sent STALEREADS, so a standby answers its reads.
   bool in_multi = false;
   bool patient = false;      // It is a gateway's link, and few of its requests are those of eager clients.
   bool gateway = false;      // It is a link of a gateway, which routes a transaction as a whole.

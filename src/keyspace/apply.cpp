@@ -207,6 +207,10 @@ bool apply_to_table(Store& store, const TableEffect& effect) {
 
 bool visit_effects(std::string_view entries,
                    const std::function<void(Slot, std::string_view key, EffectCode)>& visit) {
+  return visit_operands(entries, [&](Slot slot, std::string_view key, EffectCode code, std::string_view) { visit(slot, key, code); });
+}
+
+bool visit_operands(std::string_view entries, const std::function<void(Slot, std::string_view key, EffectCode, std::string_view operands)>& visit) {
   std::optional<Store> scratch;
   while (const std::optional<Entry> entry = take_entry(entries)) {
     if (entry->slot > kLibrarySlot) return false;
@@ -215,8 +219,9 @@ bool visit_effects(std::string_view entries,
       const auto byte = in.fixed<EffectCode>();
       if ((byte & kSameKey) == 0) key = in.string();
       const EffectCode code = byte & ~kSameKey;
+      const std::string_view rest = ByteReader(in).rest();
       if (!in.ok() || !try_effect(scratch, entry->slot, key, code, in) || !in.ok()) return false;
-      visit(entry->slot, key, code);
+      visit(entry->slot, key, code, rest.substr(0, rest.size() - in.left()));
     }
   }
   return entries.empty();

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "keyspace/effects.h"
-#include "keyspace/strings.h"
+#include "keyspace/library.h"
 
 namespace quorate::keyspace {
 
@@ -76,14 +75,18 @@ Holds Holds::after_move(const Holds& source, const SlotSet& moved) const {
   return after;
 }
 
-void Holds::describe(std::string& entries) const {
-  EntryWriter writer(entries);
-  ByteWriter operands = writer.add(kLibrarySlot, kKey, value_.empty() ? kDeleteKey : kPutString);
-  if (!value_.empty()) {
-    operands.varint(kNoDeadline);
-    operands.string(value_);
+Holds Holds::mirroring(const Holds& source, const SlotSet& slots) const {
+  std::vector<Hold> holds = holds_;
+  for (Hold& hold : holds) hold.slots = hold.slots - slots;
+  for (const Hold& theirs : source.holds_) {
+    auto own = std::ranges::find_if(
+        holds, [&](const Hold& hold) { return hold.kind == theirs.kind && hold.token == theirs.token; });
+    if (own == holds.end()) own = holds.insert(own, {theirs.token, {}, theirs.kind});
+    own->slots = own->slots | (theirs.slots & slots);
   }
-  writer.close();
+  return of(std::move(holds));
 }
+
+void Holds::describe(std::string& entries) const { describe_library_value(kKey, value_, entries); }
 
 }  // namespace quorate::keyspace

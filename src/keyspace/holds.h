@@ -45,6 +45,8 @@ class Holds {
   Holds without_migration(std::string_view token) const;
   // The list once `moved` have come from a shard with the list `source`.
   Holds after_move(const Holds& source, const SlotSet& moved) const;
+  // The list of a standby, whose `slots` follow a shard with the list `source`.
+  Holds mirroring(const Holds& source, const SlotSet& slots) const;
 
   // Appends the entry that makes this the shard's list.
   void describe(std::string& entries) const;

@@ -236,12 +236,18 @@ std::uint64_t Keyspace::digest() const {
 bool Keyspace::apply(std::string_view entries) {
   if (lanes_) return lanes_->apply(entries);
   const bool applied = apply_entries(store_, entries);
-  read_holds();
+  read_tables();
   return applied;
 }
 
-void Keyspace::read_holds() {
-  if (const std::string_view value = holds_value(store_); value != holds_.value()) holds_ = Holds(value);
+void Keyspace::read_tables() {
+  const std::string_view holds = library_value(store_, Holds::kKey), pairings = library_value(store_, kPairingsKey);
+  if (holds == holds_.value() && pairings == pairings_value_) return;
+  holds_ = Holds(holds);
+  pairings_ = pairings_from(pairings_value_ = pairings);
+  withheld_ = holds_.withheld();
+  withheld_.passive = pairings_.where([](const Pairing& slot) { return !slot.is_source(); });
+  withheld_.uncopied = pairings_.where([](const Pairing& slot) { return slot.data != Pairing::Data::kPlaced; });
 }
 
 // Up to release 0.2.1 a snapshot went slot after slot. An eighth of one spans several.
@@ -259,7 +265,7 @@ bool Keyspace::await_load() { return !lanes_ || lanes_->await_all(); }
 bool Keyspace::end_load() {
   const bool sound = !lanes_ || lanes_->finish();
   lanes_.reset();
-  read_holds();
+  read_tables();
   return sound;
 }
 
@@ -268,7 +274,7 @@ void Keyspace::clear() {
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
   store_.sessions().clear();
   store_.ledger().clear();
-  holds_ = Holds();
+  read_tables();
 }
 
 bool Keyspace::free_cleared() {

@@ -17,6 +17,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "keyspace/holds.h"
+#include "keyspace/pairing.h"
 #include "keyspace/store.h"
 #include "keyspace/undo.h"
 #include "keyspace/work.h"
@@ -161,6 +162,11 @@ class Keyspace final : public replication::Dataset {
   // The digests of all the slots, the library's too, add up to that.
   std::uint64_t digest(Slot slot) const;
   const Holds& holds() const { return holds_; }
+  const Pairings& pairings() const { return pairings_; }
+  // Whether that slot, or with none any served one, may change only as another cluster says.
+  bool is_passive(std::optional<Slot> slot = {}) const {
+    return !withheld_.passive.empty() && replication::touches(withheld_.passive, slot, served_);
+  }
 
   bool apply(std::string_view entries) override;
   void begin_load(std::uint64_t stored_bytes) override;
@@ -175,7 +181,7 @@ class Keyspace final : public replication::Dataset {
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
   std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
   const replication::Withheld* withheld() const override {
-    return holds_.all().empty() ? nullptr : &holds_.withheld();
+    return holds_.all().empty() && withheld_.passive.empty() ? nullptr : &withheld_;
   }
   std::optional<std::vector<std::uint64_t>> keys_in(std::string_view entries) const override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
@@ -189,14 +195,19 @@ class Keyspace final : public replication::Dataset {
   static constexpr std::size_t kFreeStep = 512;
 
   void forget_recorded();
-  void read_holds();
+  void read_tables();
   std::string_view close_entries();
   // Deletes the key if it is due, or else up to `limit` of its parts that are.
   void expire(Handle& handle, std::size_t limit);
   void transfer(std::string_view from, std::string_view to, EffectCode code);
 
   Store store_;
-  Holds holds_;  // Only apply() changes their key.
+  // Only apply() changes their keys.
+  Holds holds_;
+  std::string pairings_value_;
+  Pairings pairings_;
+  replication::Withheld withheld_;
+
   Undo undo_{store_};
   SlotSet served_ = SlotSet::all();
   Slot slot_ = 0;

@@ -4,6 +4,7 @@
 
 #include "keyspace/apply.h"
 #include "keyspace/holds.h"
+#include "keyspace/pairing.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {
@@ -20,8 +21,15 @@ class Import final : public replication::LibraryImport {
   bool apply(std::string_view entry) override { return apply_entries(source_, entry); }
 
   void describe(const SlotSet& moved, std::string& entries) const override {
-    const Holds before(holds_value(target_)), after = before.after_move(Holds(holds_value(source_)), moved);
+    const Holds before(library_value(target_, Holds::kKey)), after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);
     if (after.value() != before.value()) after.describe(entries);
+    const auto carry = [&](auto table, const auto& arriving) {
+      const auto old = table;
+      table.take(arriving, moved);
+      if (table != old) keyspace::describe(table, entries);
+    };
+    carry(pairings_from(library_value(target_, kPairingsKey)), pairings_from(library_value(source_, kPairingsKey)));
+    carry(cursors_in(target_), cursors_in(source_));
 
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.
@@ -66,9 +74,19 @@ class Import final : public replication::LibraryImport {
 
 }  // namespace
 
-std::string_view holds_value(const Store& store) {
-  const Item* const item = store.locate(kLibrarySlot, Holds::kKey).item;
+std::string_view library_value(const Store& store, std::string_view key) {
+  const Item* const item = store.locate(kLibrarySlot, key).item;
   return item != nullptr && item->type() == Type::kString ? string_value(*item) : "";
+}
+
+void describe_library_value(std::string_view key, std::string_view value, std::string& entries) {
+  EntryWriter writer(entries);
+  ByteWriter operands = writer.add(kLibrarySlot, key, value.empty() ? kDeleteKey : kPutString);
+  if (!value.empty()) {
+    operands.varint(kNoDeadline);
+    operands.string(value);
+  }
+  writer.close();
 }
 
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target) {

@@ -12,18 +12,19 @@ enum class LibraryKey : char {
   kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
   kFunction = 'f',  // By lower-case name: the name of its library.
   kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
-  // 'r' alone is the list of holds.h.
+  // 'r' alone is the list of holds.h, and 'p' and 'q' are the tables of pairing.h.
 };
 
 // How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
 inline constexpr char kLoadedScript = 'L';
 inline constexpr char kEvaluatedScript = 'E';
 
-// The value from which the store's Holds are made.
-std::string_view holds_value(const Store& store);
+// For the shard's own tables, whose keys are absent while their values are empty.
+std::string_view library_value(const Store& store, std::string_view key);
+void describe_library_value(std::string_view key, std::string_view value, std::string& entries);
 
 // The target gets the scripts that it lacks, each library that shares no name with what it has or had, and
-// the holds of migrations on the slots that move.
+// the pairings, cursors and holds of migrations of the slots that move.
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target);
 
 }  // namespace quorate::keyspace

@@ -94,7 +94,7 @@ void Checkup::publish(const Figures& node) {
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients = kind == "memory" || kind == "disk-full" || kind == "clients" ||
-                                 kind == "restore" || kind == "migration" || kind == "fence";
+                                 kind == "restore" || kind == "migration" || kind == "fence" || kind == "promotion";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
   if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));
@@ -161,8 +161,9 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("snapshot", failed_snapshots_.grew(node.copy.counters.snapshot_failures, now)
                               ? "cannot write a snapshot, so its log keeps growing"
                               : "");
-  const auto [restoring, migrating] = node.leading ? node.data.holds().withheld() : replication::Withheld();
-  health_.set("migration", (migrating & node.data.served()).empty()
+  const replication::Withheld held = node.leading ? node.data.holds().withheld() : replication::Withheld();
+  const SlotSet& restoring = held.restoring;
+  health_.set("migration", (held.migrating & node.data.served()).empty()
                                ? ""
                                : "refuses its slots until a migration cuts over. If the migration has "
                                  "stopped, quorate accept serves what it has copied");
@@ -174,6 +175,9 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("fence", node.leading && node.settings.read_only
                            ? "refuses every write, since read-only is set. quorate unfence lifts that"
                            : "");
+  const bool stopped = node.pair && node.pair->role == "stopped";
+  health_.set("promotion", stopped ? node.pair->problem : "");
+  health_.set("standby", node.pair && !stopped ? node.pair->problem : "");
   health_.set("shard", shard_trouble(node), Reach::kNode);
 }
 

@@ -25,7 +25,8 @@ Instant CommandHost::clock() { return os::now(); }
 Duration CommandHost::processor_time() { return os::thread_processor_time(); }
 
 bool CommandHost::is_open(std::optional<Slot> slot, bool write) {
-  return parts_.replica.gate(slot, write, parts_.executor.now()) == Gate::kOpen;
+  const Gate gate = parts_.replica.gate(slot, write, parts_.executor.now());
+  return gate == Gate::kOpen || (gate == Gate::kStandby && !write);
 }
 
 ShardId CommandHost::shard() {

@@ -11,6 +11,7 @@
 #include "memory/budget.h"
 #include "node/health.h"
 #include "node/settings/settings.h"
+#include "node/standby/summary.h"
 #include "node/stats.h"
 #include "replication/stats.h"
 #include "serving/router.h"
@@ -44,6 +45,7 @@ struct Figures {
   bool out_of_memory;  // And it can evict nothing.
   bool defragmenting;
   std::uint64_t items_defragmented;
+  std::optional<standby::Summary> pair;
 };
 
 using TakeFigures = std::function<Figures()>;

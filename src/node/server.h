@@ -23,6 +23,7 @@
 #include "node/relays.h"
 #include "node/replication_host.h"
 #include "node/shutdown.h"
+#include "node/standby/pair_keeper.h"
 #include "node/trust.h"
 #include "node/upkeep.h"
 #include "os/service_manager.h"
@@ -121,6 +122,7 @@ class Server {
                        if (links_.use_secrets(secrets)) lapsed_links_.doubt_all();
                        bus_.use_secrets(secrets);
                      }};
+  standby::PairKeeper pair_keeper_{{data_, replica_, service_, executor_, live_.store}, {loop_, resolver_, trust_}};
   os::ServiceManager service_manager_;
   std::optional<net::Listener> listener_;
   net::Listener stand_in_listener_;

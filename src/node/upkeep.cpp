@@ -25,7 +25,8 @@ void Upkeep::sweep_sessions(Instant now) {
   next_session_sweep_ = now + keyspace::Keyspace::kSweepSessionsEvery;
   if (!replica_.leading() || data_.served().empty() || data_.sessions().sessions().empty()) return;
   const Slot slot = data_.served().ranges().front().first;
-  if (replica_.gate(slot, true, now) != Gate::kOpen) return;
+  // A standby gets its source's sessions with the writes, and forgets them by itself.
+  if (const Gate gate = replica_.gate(slot, true, now); gate != Gate::kOpen && gate != Gate::kStandby) return;
   data_.begin(slot, os::cluster_micros() / 1000);
   data_.sweep_sessions();
   replicate();

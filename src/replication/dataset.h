@@ -56,11 +56,18 @@ class LibraryImport {
   virtual void describe(const SlotSet& /*moved*/, std::string& /*entries*/) const {}
 };
 
-// Slots that hold only part of their keys, and so are not served.
+// Slots that are not served as usual. The first two sets hold only part of their keys.
 struct Withheld {
   SlotSet restoring;  // They are not moved either.
-  SlotSet migrating;  // They may include slots that the shard does not own.
+  SlotSet migrating;  // They may include slots that the shard does not own, and so may the next two.
+  SlotSet passive;  // They are a standby's, or have stopped for a promotion.
+  SlotSet uncopied;  // Those of them that hold no state of their source's.
 };
+
+// Whether a request for that slot, or with none for all that are `owned`, concerns any of `slots`.
+inline bool touches(const SlotSet& slots, std::optional<Slot> slot, const SlotSet& owned) {
+  return slot && *slot != kLibrarySlot ? slots.contains(*slot) : !(slots & owned).empty();
+}
 
 class Dataset {
  public:

@@ -67,10 +67,13 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
   if (write && gate == Gate::kOpen && context_.copy.end() > write_limit_) return Gate::kWait;
   const Withheld* withheld = context_.copy.stream().dataset.withheld();
   if (gate != Gate::kOpen || withheld == nullptr) return gate;
+  const bool passive = touches(withheld->passive, slot, context_.view->slots);
+  if (passive && write) return Gate::kStandby;
+  if (touches(withheld->uncopied, slot, context_.view->slots)) return Gate::kUncopied;
   if (slot ? withheld->restoring.contains(*slot) : !withheld->restoring.empty()) return Gate::kRestoring;
   const SlotSet& migrating = withheld->migrating;
   return (slot ? migrating.contains(*slot) : !(migrating & context_.view->slots).empty()) ? Gate::kMigrating
-                                                                                          : Gate::kOpen;
+                                                                                        : passive ? Gate::kStandby : Gate::kOpen;
 }
 
 Gate Primary::admits(bool write, Instant now) const {
@@ -120,6 +123,8 @@ feed::Watermark Primary::watermark(Round first) const {
   return {QUORATE_BROKEN("C1_committed") ? context_.copy.end() : commit, rounds_.committed_time(),
           stops ? view.slots - view.outgoing->slots : view.slots};
 }
+
+Offset Primary::committed() const { return std::min(context_.copy.stream().commit, context_.copy.commit_to_log()); }
 
 // Returns the oldest part of the stream to keep in memory for feeds. One that is further behind reads the
 // log.

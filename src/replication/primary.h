@@ -37,6 +37,7 @@ class Primary {
   SlotSet slots_with_own_users() const;
   Rest rest() const { return followers_.rest(); }
   Offset request_sync() { return followers_.request_sync(); }
+  Offset committed() const;
   Offset synced() const { return followers_.synced(); }
   std::shared_ptr<Export> begin_export(const SlotSet& slots);
   std::shared_ptr<Export> export_changes(Position from);

@@ -78,6 +78,11 @@ class ShardCopy {
   // tenure has not ended.
   Offset request_sync();
   Offset synced() const;
+  // A primary's stream: its end, how much of it is committed and no lone write, and whether it has come through
+  // that place. They give zero or false unless it leads.
+  Position end() const;
+  Offset committed() const;
+  bool has_passed(Position place) const;
   // The served slots, for a backup. Null unless leading.
   std::shared_ptr<Export> begin_export();
   std::shared_ptr<Export> export_changes(Position from);

@@ -79,7 +79,7 @@ bool Router::served_elsewhere(const Shard* shard) const {
 bool Router::has_moved(Slot slot) const { return slot < kSlotCount && served_elsewhere(owner(slot)); }
 
 Instant Router::hold_until(Gate gate, const Need& need, Instant now) {
-  if (!holding_ || cut_off() || gate == Gate::kRestoring || gate == Gate::kMigrating) return now;
+  if (!holding_ || cut_off() || gate == Gate::kRestoring || gate == Gate::kMigrating || gate == Gate::kStandby || gate == Gate::kUncopied) return now;
   if (gate == Gate::kWait) return kNever;
   if (gate != Gate::kNotMine) {
     writes_barred_since_ = std::min(writes_barred_since_, now);
@@ -102,6 +102,8 @@ Reason Router::reason(Gate gate, const Need& need) const {
   if (gate == Gate::kDiskFailing) return Reason::kDiskFailing;
   if (gate == Gate::kRestoring) return Reason::kRestoring;
   if (gate == Gate::kMigrating) return Reason::kMigrating;
+  if (gate == Gate::kStandby) return need.write ? Reason::kStandbyWrite : Reason::kStandbyRead;
+  if (gate == Gate::kUncopied) return need.may_be_stale ? Reason::kUncopied : Reason::kStandbyRead;
   if (gate == Gate::kWait) return Reason::kUnconfirmed;
   if (!shown_.cluster) return Reason::kNoCluster;
   const Shard* const shard = owner(need.slot);

@@ -26,10 +26,8 @@ class Service {
 
   replication::Gate gate(const Need& need, Instant now) const {
     using enum replication::Gate;
-    replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
-    if (gate == kRestoring && need.during_restore) gate = kOpen;
-    if (gate == kMigrating && (need.during_restore || need.of_migration)) gate = kOpen;
-    if (gate != kOpen) return gate;
+    const replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
+    if (gate != kOpen && !is_exempt(need, gate)) return gate;
     if (router.cut_off()) return kWait;
     return need.reads_lone_write && replica_.has_lone_writes() ? kLoneWrite : kOpen;
   }
@@ -70,6 +68,14 @@ class Service {
   Pacer pacer;
 
  private:
+  static bool is_exempt(const Need& need, replication::Gate gate) {
+    using enum replication::Gate;
+    const bool shows_no_key = need.during_restore || need.in_any_role;
+    if (gate == kStandby) return need.write ? need.in_any_role : shows_no_key || need.may_be_stale;
+    if (gate == kMigrating) return shows_no_key || need.of_migration;
+    return (gate == kRestoring || gate == kUncopied) && shows_no_key;
+  }
+
   replication::ShardCopy& replica_;
   bool stopped_ = false;
 };

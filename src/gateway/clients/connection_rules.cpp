@@ -51,6 +51,12 @@ void echo(Call& call) { call.reply.bulk(call[1]); }
 
 void ok(Call& call) { call.reply.ok(); }
 
+void stalereads(Call& call) {
+  call.client.stale_reads = true;
+  call.log_in(call.client.login, call.client.protocol);
+  call.reply.ok();
+}
+
 void quit(Call& call) {
   call.client.closing = true;
   call.reply.ok();
@@ -60,6 +66,7 @@ void reset(Call& call) {
   end_transaction(call);
   call.client.subscriber.reset();
   call.client.name.clear();
+  call.client.stale_reads = false;
   call.log_in(nullptr, resp::Protocol::kResp2);
   call.reply.simple("RESET");
 }
@@ -133,6 +140,7 @@ constexpr Rule kConnectionRules[] = {
     {"asking", ok},
     {"readonly", ok},
     {"readwrite", ok},
+    {"stalereads", stalereads, Rule::kAfterOthers},
     {"client", refuse},
     {"client|id", id},
     {"client|getname", getname},

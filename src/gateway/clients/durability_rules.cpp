@@ -1,4 +1,4 @@
-// WAIT and WAITAOF. They ask each shard that may hold a write of the client's, and give the least of each
+// WAIT, WAITAOF and WAITSTANDBY. They ask each shard that may hold a write of the client's, and give the least of each
 // count. A write that is in doubt, or that a recovery may have taken, makes the counts 0.
 #include <algorithm>
 
@@ -8,6 +8,17 @@ namespace quorate::gateway {
 namespace {
 
 using Counts = std::vector<std::int64_t>;
+
+WrittenShards::Where awaited_by(const Call& call) {
+  return call.command.has(commands::kInAnyRole) ? WrittenShards::kAtStandby : call.command.has(commands::kAwaitsDisks) ? WrittenShards::kOnDisk : WrittenShards::kInMemory;
+}
+
+Counts wanted_by(const Call& call) {
+  if (awaited_by(call) == WrittenShards::kAtStandby) return {1};
+  Counts wanted;
+  for (std::size_t i = 1; i + 1 < call.size(); ++i) wanted.push_back(commands::parse_integer(call[i]).value_or(0));
+  return wanted;
+}
 
 // A wait that was ended early has a null for its reply, which counts as none.
 Counts counts_in(std::string_view reply, std::size_t size) {
@@ -34,12 +45,14 @@ bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   Client& client = call.client;
   if (std::ranges::count(parts, kShardLostSlots) != 0) return false;
   if (write_first_error(parts, false, call.reply)) return true;
-  Counts least(call.size() - 2, INT64_MAX);
+  const Counts wanted = wanted_by(call);
+  Counts least(wanted.size(), INT64_MAX);
   for (const std::string& part : parts)
     std::ranges::transform(least, counts_in(part, least.size()), least.begin(), std::ranges::min);
   bool enough = true;
-  for (std::size_t i = 0; i < least.size(); ++i) enough &= least[i] >= commands::parse_integer(call[i + 1]);
-  const bool lost = client.written_shards.tell_of_loss(call.parts.map);
+  for (std::size_t i = 0; i < least.size(); ++i) enough &= least[i] >= wanted[i];
+  if (client.doubted) client.written_shards.note_doubt();
+  const bool lost = client.written_shards.tell_of_loss(call.parts.map) || (awaited_by(call) == WrittenShards::kAtStandby && client.written_shards.doubted());
   if (std::exchange(client.doubted, false) || lost) {
     std::ranges::fill(least, 0);
   } else if (!enough && call.now < deadline && !client.input_ended) {
@@ -71,13 +84,13 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
     request.expectation = {"SLOTS", request.slots.text(), std::to_string(*request.recovery)};
   }
   call.send_all(requests,
-                [&client, &map, shards = std::move(shards), syncs = call.command.has(commands::kAwaitsDisks)](
+                [&client, &map, shards = std::move(shards), where = awaited_by(call)](
                     std::span<const std::string> parts, resp::Writer& /*reply*/) {
                   client.confirming->parts.emplace(parts.begin(), parts.end());
                   for (std::size_t i = 0; i < parts.size(); ++i) {
-                    const Counts counts = counts_in(parts[i], syncs ? 2 : 1);
+                    const Counts counts = counts_in(parts[i], where == WrittenShards::kOnDisk ? 2 : 1);
                     if (counts.front() > 0)
-                      client.written_shards.note_confirmed(map, shards[i], syncs, counts.back());
+                      client.written_shards.note_confirmed(map, shards[i], where, counts.back());
                   }
                 });
   call.begin_waiting();
@@ -87,6 +100,9 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
 void wait(Call& call) {
   Client& client = call.client;
   const ShardMap& map = call.parts.map;
+  const WrittenShards& written = client.written_shards;
+  if (awaited_by(call) == WrittenShards::kAtStandby && !written.any() && !written.doubted() && !client.doubted)
+    return call.fail(text_of(resp::Reason::kNothingWritten));
   if (!client.confirming)
     client.confirming =
         std::make_unique<Client::Confirming>(Client::Confirming{deadline_of(call).value_or(call.now)});
@@ -94,8 +110,7 @@ void wait(Call& call) {
   if (parts && answer(call, *parts, client.confirming->deadline)) return client.confirming.reset();
 
   std::vector<ShardIndex> shards =
-      client.written_shards.list(map, call.command.has(commands::kAwaitsDisks),
-                                 commands::parse_integer(call[call.size() - 2]).value_or(0));
+      client.written_shards.list(map, awaited_by(call), wanted_by(call).back());
   if (shards.empty()) shards.push_back(map.home());
   const bool placed = std::ranges::none_of(
       shards, [&](ShardIndex shard) { return shard == kNoShard || map.slots_of(shard).empty(); });
@@ -106,7 +121,8 @@ void wait(Call& call) {
 }
 
 constexpr Rule kDurabilityRules[] = {{"wait", wait, Rule::kAfterOthers},
-                                     {"waitaof", wait, Rule::kAfterOthers}};
+                                     {"waitaof", wait, Rule::kAfterOthers},
+{"waitstandby", wait, Rule::kAfterOthers}};
 
 }  // namespace
 

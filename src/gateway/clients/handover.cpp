@@ -73,6 +73,7 @@ void Handover::take_in(Client& client, const handover::Traveller& traveller) {
   clients_.take_in(client, traveller.id);
   if (traveller.login) client.login = parts_.logins.find(traveller.login->user, traveller.login->password);
   client.protocol = traveller.protocol;
+  client.stale_reads = traveller.stale_reads;
   parts_.forwarder.assign(client, client.login, client.protocol);
   client.name = traveller.name;
   client.library_name = traveller.library_name;
@@ -159,7 +160,8 @@ bool Handover::try_to_pass(Client& client, Instant now) {
                                 .written = client.written_shards.summary(parts_.map),
                                 .doubted = client.doubted,
                                 .order = client.order.summary(parts_.map),
-                                .next_ticket = client.replies.next_ticket()};
+                                .next_ticket = client.replies.next_ticket(),
+ .stale_reads = client.stale_reads};
   if (client.login) traveller.login = {client.login->user, client.login->password};
   send(traveller, std::exchange(client.socket, nullptr));
   ++parts_.dialler.stats.clients_passed_on;

@@ -51,8 +51,9 @@ struct Traveller {
   bool doubted = false;
   ClientOrder::Summary order;
   std::uint64_t next_ticket = 0;
+  bool stale_reads = false;
   QUORATE_FIELDS(id, login, protocol, name, library_name, library_version, cluster, written, doubted, order,
-                 next_ticket)
+                 next_ticket, stale_reads)
 };
 
 using Message = std::variant<Script, Briefed, Ask, Verdict, Traveller>;

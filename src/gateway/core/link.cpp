@@ -80,7 +80,7 @@ void Dialler::complain(const Address& node, std::string_view fault) {
 }
 
 Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::Protocol protocol,
-           bool watches, const Address* first_hop)
+           bool watches, const Address* first_hop, bool stale_reads)
     : dialler_(dialler),
       number_(++dialler.last_link),
       node_(std::move(node)),
@@ -88,6 +88,7 @@ Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::P
       login_(std::move(login)),
       password_(login_->password_for_links()),
       protocol_(protocol),
+      stale_reads_(stale_reads),
       watches_(watches),
       level_(watches ? 0 : dialler.level),
       socket_(&dialler.host.dial(first_hop_, *this)),
@@ -112,6 +113,8 @@ void Link::log_in() {
 
 void Link::greet() {
   log_in();
+  if (level_ >= kThirdProtocolLevel && stale_reads_)
+    return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_), "STALEREADS"});
   if (level_ >= kThirdProtocolLevel)
     return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_)});
   watches_ ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})

@@ -104,7 +104,7 @@ class Link : SocketUser {
  public:
   // With `watches`, the node pushes changes of its shard.
   Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::Protocol protocol,
-       bool watches = false, const Address* first_hop = nullptr);
+       bool watches = false, const Address* first_hop = nullptr, bool stale_reads = false);
   Link(const Link&) = delete;
   virtual ~Link() { close(); }
 
@@ -162,6 +162,7 @@ class Link : SocketUser {
   const std::shared_ptr<Login> login_;
   const std::string password_;
   const resp::Protocol protocol_;
+  const bool stale_reads_;
   const bool watches_;
   const ProtocolLevel level_;
   Socket* socket_;

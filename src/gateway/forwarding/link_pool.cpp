@@ -25,7 +25,7 @@ constexpr std::size_t kSharesPastLimit = 4;
 }  // namespace
 
 DataLink::DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Address& node, bool shared)
-    : Link(pool.dialler_, node, profile.login, profile.protocol),
+    : Link(pool.dialler_, node, profile.login, profile.protocol, false, nullptr, profile.stale_reads),
       links(links),
       shared(shared),
       pool_(pool),
@@ -98,10 +98,10 @@ bool NodeLinks::uses_bypass(Instant now) const {
   return bypass != nullptr && bypass->greeted && now <= writes_held_at + kKeepBypass;
 }
 
-Profile& LinkPool::join(const std::shared_ptr<Login>& login, resp::Protocol protocol) {
+Profile& LinkPool::join(const std::shared_ptr<Login>& login, resp::Protocol protocol, bool stale_reads) {
   auto profile = std::ranges::find_if(
-      profiles_, [&](const Profile& each) { return each.login == login && each.protocol == protocol; });
-  if (profile == profiles_.end()) profile = profiles_.insert(profile, {login, protocol});
+      profiles_, [&](const Profile& each) { return each.login == login && each.protocol == protocol && each.stale_reads == stale_reads; });
+  if (profile == profiles_.end()) profile = profiles_.insert(profile, {login, protocol, stale_reads});
   ++profile->clients;
   profile->used_at = dialler_.host.now();
   return *profile;

@@ -103,6 +103,7 @@ struct Profile {
 
   std::shared_ptr<Login> login;
   resp::Protocol protocol;
+  bool stale_reads = false;
   std::size_t clients = 0;
   Instant used_at;
   std::vector<Route> routes;  // By shard.
@@ -130,7 +131,7 @@ class LinkPool {
 
   LinkPool(Dialler& dialler, const ShardMap& map, User& user) : dialler_(dialler), map_(map), user_(user) {}
 
-  Profile& join(const std::shared_ptr<Login>& login, resp::Protocol protocol);
+  Profile& join(const std::shared_ptr<Login>& login, resp::Protocol protocol, bool stale_reads = false);
   static void leave(Profile& profile) { --profile.clients; }
 
   NodeLinks& primary_of(Profile& profile, ShardIndex shard) {

@@ -14,7 +14,7 @@ void ReplyReleases::note_delivery(const Request& request, std::size_t bytes) {
   if (kept.bytes < worth_bytes_ || request.origin->is_internal) return;
   const auto [release, fresh] = releases_.try_emplace({request.session->id(), shard});
   const Profile& profile = *request.origin->profile;
-  if (fresh) release->second.profile = &pool_.join(profile.login, profile.protocol);
+  if (fresh) release->second.profile = &pool_.join(profile.login, profile.protocol, profile.stale_reads);
   release->second.session = request.session;
 }
 

@@ -21,26 +21,27 @@ void WrittenShards::Written::include(const Written& other) {
 
 void WrittenShards::add(const ShardMap& map, ShardIndex shard, std::uint64_t era, std::int64_t epoch) {
   if (std::exchange(told_, false)) lost_ = false;
+  doubted_ = false;
   follow(map);
   if (shard == kNoShard) return;
-  shards_[last_ = shard].replicas = {-1, -1};
+  shards_[last_ = shard].replicas = {-1, -1, -1};
   if (era != era_ || map[shard].recovery > epoch) return void(lost_ = true);
   shards_[shard].unsynced_since = std::min(shards_[shard].unsynced_since, epoch);
 }
 
-void WrittenShards::note_confirmed(const ShardMap& map, ShardIndex shard, bool synced,
+void WrittenShards::note_confirmed(const ShardMap& map, ShardIndex shard, Where where,
                                    std::int64_t replicas) {
   follow(map);
   Written& written = shards_[shard];
-  written.replicas[synced] = std::max(written.replicas[synced], replicas);
-  if (synced) written.unsynced_since = kAllSynced;
+  written.replicas[where] = std::max(written.replicas[where], replicas);
+  if (where == kOnDisk) written.unsynced_since = kAllSynced;
 }
 
-std::vector<ShardIndex> WrittenShards::list(const ShardMap& map, bool synced, std::int64_t replicas) {
+std::vector<ShardIndex> WrittenShards::list(const ShardMap& map, Where where, std::int64_t replicas) {
   follow(map);
   std::vector<ShardIndex> shards;
   for (ShardIndex shard = 0; shard < shards_.size(); ++shard) {
-    if ((shard == last_ || shards_[shard].replicas[synced] < std::max<std::int64_t>(replicas, 0)) &&
+    if ((shard == last_ || shards_[shard].replicas[where] < std::max<std::int64_t>(replicas, 0)) &&
         !map.retired(shard))
       shards.push_back(shard);
   }
@@ -54,14 +55,14 @@ bool WrittenShards::tell_of_loss(const ShardMap& map) {
 
 WrittenShards::Summary WrittenShards::summary(const ShardMap& map) {
   follow(map);
-  Summary summary{.lost = lost_, .told = told_};
+  Summary summary{.lost = lost_, .told = told_, .doubted = doubted_};
   const SlotSet moving = slots_without_owner(map);
   for (ShardIndex shard = 0; shard < shards_.size(); ++shard) {
     const Written& written = shards_[shard];
     if (written == Written()) continue;
     if (const SlotSet slots = map.slots_of(shard) | moving; !slots.empty())
       summary.parts.push_back(
-          {slots.text(), written.replicas[0], written.replicas[1], written.unsynced_since, shard == last_});
+          {slots.text(), written.replicas[0], written.replicas[1], written.unsynced_since, shard == last_, written.replicas[kAtStandby]});
   }
   return summary;
 }
@@ -70,6 +71,7 @@ void WrittenShards::inherit(const ShardMap& map, const Summary& summary, bool sa
   follow(map);
   lost_ = summary.lost;
   told_ = summary.told;
+  doubted_ = summary.doubted;
   const SlotSet moving = slots_without_owner(map);
   for (const Summary::Part& part : summary.parts) {
     lost_ |= !same_cluster && part.unsynced_since != kAllSynced;
@@ -77,7 +79,7 @@ void WrittenShards::inherit(const ShardMap& map, const Summary& summary, bool sa
     const bool anywhere = !(slots & moving).empty();
     for (const ShardIndex shard : map.active()) {
       if (!anywhere && (slots & map.slots_of(shard)).empty()) continue;
-      shards_[shard].include({{part.in_memory, part.on_disk}, part.unsynced_since});
+      shards_[shard].include({{part.in_memory, part.on_disk, part.at_standby}, part.unsynced_since});
       if (part.last) last_ = shard;
     }
   }

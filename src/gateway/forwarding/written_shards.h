@@ -11,26 +11,33 @@ namespace quorate::gateway {
 
 class WrittenShards {
  public:
+  enum Where : std::uint8_t { kInMemory, kOnDisk, kAtStandby };
+
   // For another gateway, which numbers the shards in its own way and has not seen the same moves.
   struct Summary {
     struct Part {
       std::string slots;
       std::int64_t in_memory = 0, on_disk = 0, unsynced_since = 0;
       bool last = false;
-      QUORATE_FIELDS(slots, in_memory, on_disk, unsynced_since, last)
+      std::int64_t at_standby = -1;
+      QUORATE_FIELDS(slots, in_memory, on_disk, unsynced_since, last, at_standby)
     };
 
     std::vector<Part> parts;
-    bool lost = false, told = false;
-    QUORATE_FIELDS(parts, lost, told)
+    bool lost = false, told = false, doubted = false;
+    QUORATE_FIELDS(parts, lost, told, doubted)
   };
 
   // The shard took a write in this era of the map, in this epoch or a later one.
   void add(const ShardMap& map, ShardIndex shard, std::uint64_t era, std::int64_t epoch);
-  // The shard has answered a WAIT, or with `synced` a WAITAOF, with this many replicas.
-  void note_confirmed(const ShardMap& map, ShardIndex shard, bool synced, std::int64_t replicas);
+  // The shard has answered a WAIT, WAITAOF or WAITSTANDBY with this count.
+  void note_confirmed(const ShardMap& map, ShardIndex shard, Where where, std::int64_t replicas);
   // Those that have yet to give such an answer for its writes, and the one that took its last write.
-  std::vector<ShardIndex> list(const ShardMap& map, bool synced, std::int64_t replicas);
+  std::vector<ShardIndex> list(const ShardMap& map, Where where, std::int64_t replicas);
+  bool any() const { return last_ != kNoShard; }
+  // The client has been told of a write in doubt, and has not written since.
+  void note_doubt() { doubted_ = true; }
+  bool doubted() const { return doubted_; }
   // Once it has said yes, it does so until the client writes again.
   bool tell_of_loss(const ShardMap& map);
 
@@ -44,9 +51,9 @@ class WrittenShards {
     void include(const Written& other);
     friend bool operator==(const Written&, const Written&) = default;
 
-    // The replicas that are known to have all of its writes there: in memory, and on disk. -1 if none has
+    // The replicas that are known to have all of its writes there: in memory, on disk and at the standby. -1 if none has
     // been asked.
-    std::array<std::int64_t, 2> replicas{INT64_MAX, INT64_MAX};
+    std::array<std::int64_t, 3> replicas{INT64_MAX, INT64_MAX, INT64_MAX};
     std::int64_t unsynced_since = kAllSynced;  // An epoch.
   };
 
@@ -59,6 +66,7 @@ class WrittenShards {
   std::uint64_t era_ = 0;
   bool lost_ = false;
   bool told_ = false;
+  bool doubted_ = false;
 };
 
 }  // namespace quorate::gateway

@@ -9,6 +9,7 @@ namespace quorate::node {
 bool Connection::may_forward(const commands::Prepared& request) const {
   using namespace commands;  // NOLINT(google-build-using-namespace)
   const Command* const command = request.command;
+  if (stale_reads) return false;  // The primary would not know that.
   if (readonly || command == nullptr) return readonly;
   if (command->has(kOnReplicas)) return command->has(kWrite);
   return !request.slot && !gateway && command->group == Group::kGeneric && command->has(kRead);

@@ -15,6 +15,7 @@
 #include "node/clients/relay.h"
 #include "node/imports.h"
 #include "node/live/login_guard.h"
+#include "node/standby/written.h"
 #include "overload/input_claim.h"
 #include "replication/export.h"
 #include "resp/request_parser.h"
@@ -117,6 +118,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   LoginStake stake = LoginStake::kNone;  // Of its next request, and of its open transaction.
   serving::Need need;                    // While parked.
   resp::RequestParser parser;
+  standby::Written written;
   Instant opened_at;
   Instant map_fetched_at;  // As far as this node knows: when it connected, or was last told to.
   Instant trusted_at;      // When it connected, or was last seen to be logged in.

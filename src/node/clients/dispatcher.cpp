@@ -231,6 +231,10 @@ void Dispatcher::execute(const Checks::Offer& offer) {
     barrier = replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome));
   }
   if (outcome.wrote) first_write_.wrote(barrier);
+  // B5: a write that finds its work done, or gets a stored reply, relies on an earlier one.
+  if (outcome.wrote || need.repeats || (offer.writes() && !out.view().substr(mark).starts_with('-'))) {
+    if (replica_.leading() && !client.gateway) client.written.note(replica_.view()->shard, replica_.end());
+  }
   if (executor_.has_messages()) [[unlikely]]
     barrier = replies_.barrier_for_messages(client, barrier);
 

@@ -39,7 +39,10 @@ constexpr std::string_view kDropEffect("\x01\0", 2);
 const SlotSet& owned_slots(const Call& call) { return backup_parts(call).replica.view()->slots; }
 
 bool refuse_if_withheld(Call& call) {
-  const auto& [restoring, migrating] = call.db.holds().withheld();
+  if (const replication::Withheld* const all = call.db.withheld(); all && !(all->uncopied & owned_slots(call)).empty())
+    return call.fail(text_of(resp::Reason::kUncopied)), true;
+  const SlotSet& restoring = call.db.holds().withheld().restoring;
+  const SlotSet& migrating = call.db.holds().withheld().migrating;
   if (restoring.empty() && (migrating & owned_slots(call)).empty()) return false;
   call.fail(restoring.empty() ? text_of(resp::Reason::kMigrating) : kRestoring);
   return true;
@@ -63,7 +66,7 @@ std::optional<Position> read_start(Call& call, Position end) {
 
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
-  if (call.size() > 2 && call.is(2, "feed")) return export_feed(call);
+  if (call.size() > 2 && call.is(2, "feed")) return export_feed(call, call.size() == 4 ? call[3] : "");
   if (refuse_if_withheld(call)) return;
   replication::ShardCopy& replica = backup_parts(call).replica;
   Connection& client = client_of(call);
@@ -151,7 +154,8 @@ void begin_restore(Call& call) {
     return call.fail(kSyntaxError);
   }
   const replication::View& view = *backup_parts(call).replica.view();
-  const auto& [restoring, migrating] = call.db.holds().withheld();
+  const SlotSet& restoring = call.db.holds().withheld().restoring;
+  const SlotSet& migrating = call.db.holds().withheld().migrating;
   const SlotSet served = slots - restoring;
   if (slots.empty() || !(slots - view.slots).empty())
     return call.fail("ERR This node does not serve those slots");

@@ -9,14 +9,6 @@ using namespace commands;  // NOLINT(google-build-using-namespace)
 
 const FamilyParts::Durability& durability_parts(const Call& call) { return families_of(call).durability; }
 
-std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
-  constexpr std::int64_t kForever = std::int64_t{1} << 40;
-  const auto millis = call.timeout_in_millis(index);
-  if (!millis) return std::nullopt;
-  if (!call.may_block) return Instant();
-  return *millis == 0 || *millis > kForever ? kNever : os::now() + std::chrono::milliseconds(*millis);
-}
-
 std::int64_t replicas_in_sync(const replication::ShardCopy& replica) {
   return replica.leading() ? static_cast<std::int64_t>(replica.view()->in_sync.size()) - 1 : 0;
 }
@@ -25,6 +17,7 @@ std::int64_t replicas_in_sync(const replication::ShardCopy& replica) {
 // their round. A transaction or script cannot wait for that.
 std::optional<bool> has_doubts(Connection& client, bool may_block) {
   if (client.has_held_replies()) return may_block ? std::nullopt : std::optional(true);
+  client.written.doubted |= client.doubted;
   return std::exchange(client.doubted, false);
 }
 
@@ -98,6 +91,14 @@ constexpr Command kDurabilityCommands[] = {
 };
 
 }  // namespace
+
+std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
+  constexpr std::int64_t kForever = std::int64_t{1} << 40;
+  const auto millis = call.timeout_in_millis(index);
+  if (!millis) return std::nullopt;
+  if (!call.may_block) return Instant();
+  return *millis == 0 || *millis > kForever ? kNever : os::now() + std::chrono::milliseconds(*millis);
+}
 
 Family durability_commands() { return kDurabilityCommands; }
 

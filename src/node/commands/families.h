@@ -9,6 +9,10 @@
 #include "node/history.h"
 #include "os/clock.h"
 
+namespace quorate::standby {
+class PairKeeper;
+}
+
 namespace quorate::node {
 
 class Relays;
@@ -82,6 +86,10 @@ struct FamilyParts {
   struct SlotStats {
     const Stats& stats;
   } slot_stats;
+  struct Standby {
+    quorate::standby::PairKeeper& keeper;
+    replication::ShardCopy& replica;
+  } standby;
 };
 
 // The host of an executor that has these families.
@@ -109,11 +117,12 @@ commands::Family latency_commands();
 commands::Family live_commands();
 commands::Family slot_stats_commands();
 commands::Family size_commands();
+commands::Family standby_commands();
 
 inline std::vector<commands::Family> server_families() {
   return {admin_commands(),   backup_commands(),     client_commands(),  cluster_commands(),
           config_commands(),  durability_commands(), gateway_commands(), info_commands(),
-          latency_commands(), live_commands(),       size_commands(),    slot_stats_commands()};
+          latency_commands(), live_commands(),       size_commands(),    slot_stats_commands(), standby_commands()};
 }
 
 inline const FamilyParts& families_of(const commands::Call& call) {
@@ -128,6 +137,9 @@ inline Recorder recorder_of(const commands::Call& call) {
 std::string describe_client(const Connection& client);
 // Makes the totals in INFO start again from zero.
 void reset_info_totals(const commands::Call& call);
+
+// When a wait with that argument's timeout ends. Otherwise it replies with the error.
+std::optional<Instant> deadline_at(const commands::Call& call, std::size_t index);
 
 // Replies now if `answer` can, and otherwise has the client wait for it.
 inline void answer_when(commands::Call& call, LateAnswer answer) {

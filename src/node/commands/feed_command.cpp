@@ -71,8 +71,8 @@ class FeedOutlet {
 
 }  // namespace
 
-void export_feed(commands::Call& call) {
-  std::optional<feed::Request> request = call.size() == 4 ? decoded<feed::Request>(call[3]) : std::nullopt;
+void export_feed(commands::Call& call, std::string_view argument) {
+  std::optional<feed::Request> request = decoded<feed::Request>(argument);
   if (!request) return call.fail("ERR That is no request for a feed");
   if (!call.may_block || call.session.gateway) return call.fail("ERR A feed needs a connection of its own");
   const serving::Router& router = families_of(call).cluster.service.router;

@@ -5,6 +5,6 @@
 
 namespace quorate::node {
 
-void export_feed(commands::Call& call);
+void export_feed(commands::Call& call, std::string_view argument);
 
 }  // namespace quorate::node

@@ -27,13 +27,15 @@ void hello(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
   const bool watches = call.size() > 3 && call.is(3, "watch");
   const std::size_t level_at = watches ? 4 : 3;
-  const bool has_level = call.size() == level_at + 2 && call.is(level_at, "level");
+  const bool stale_reads = call.size() == level_at + 3 && call.is(level_at + 2, "stalereads");
+  const bool has_level = (call.size() == level_at + 2 || stale_reads) && call.is(level_at, "level");
   if (call.size() > level_at && !has_level) return call.fail(kSyntaxError);
   const auto level = has_level ? call.integer_between(level_at + 1, 0, highest_protocol_level()) : 0;
   if (!level) return;
   if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;
+  call.session.stale_reads = stale_reads;
   call.session.gateway_level = static_cast<ProtocolLevel>(*level);
   os::retransmit_soon(client_of(call).fd());
   gateway_parts(call).gateways.add_link(call.session.id, std::string(call[2]), watches);
@@ -88,7 +90,7 @@ constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
     {"gateway|epoch", 2, kGatewayFlags, Group::kConnection, kNoKeys, epoch, "",
      "For gateways: gives the epoch of this node's shard, which is confirmed if it is tagged as a write."},
-    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH] [LEVEL level]",
+    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH] [LEVEL level [STALEREADS]]",
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},

@@ -156,6 +156,10 @@ void replication_section(const Figures& node, Page& page) {
   const replication::View* const view = node.view;
   const bool follows = view != nullptr && !node.leading;
   page.add("role", follows ? "slave" : "master");
+  if (node.pair) {
+    page.add("standby_role", node.pair->role);
+    page.add("standby_lag_ms", node.pair->lag ? to_millis(*node.pair->lag) : -1);
+  }
   if (follows) {
     page.add("master_host", view->primary_address.host);
     page.add("master_port", view->primary_address.port);

@@ -75,6 +75,13 @@ void add_process(Exposition& out, const Figures& node) {
           hot.slots.empty() ? 0 : hot.slots[0].total());
 }
 
+void add_standby(Exposition& out, const Figures& node) {
+  out.family("standby_role", "Always 1, at a primary of a cluster that has a standby or is one.");
+  if (node.pair) out.sample(label("role", node.pair->role), 1);
+  out.family("standby_lag_seconds", "The standby has every write of this shard that is older than this.");
+  if (node.pair && node.pair->lag) out.sample("", seconds(*node.pair->lag));
+}
+
 void add_clients(Exposition& out, const Figures& node) {
   const Stats& stats = node.stats;
   out.add("clients", "Open client connections.", node.clients);
@@ -212,6 +219,7 @@ std::string metrics(const Figures& node) {
   Exposition out;
   add_process(out, node);
   add_clients(out, node);
+  add_standby(out, node);
   add_copy(out, node);
   add_cluster(out, node);
   return std::move(out.text);

@@ -13,7 +13,8 @@
 namespace quorate::node {
 
 struct SharedValue {
-  enum class Kind : std::uint8_t { kSetting, kUser };  // A later release's kinds are kept and passed on.
+  // A later release's kinds are kept and passed on. A contact says how to reach a standby or its source.
+  enum class Kind : std::uint8_t { kSetting, kUser, kContact };
 
   Kind kind = Kind::kSetting;
   std::string name;

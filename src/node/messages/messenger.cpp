@@ -91,9 +91,9 @@ bool Messenger::flushed() {
   return broadcaster() != nullptr ? broadcaster()->flushed() : !exchange_.has_own_messages();
 }
 
-// A restore or a migration withholds keys, and messages are none.
+// A restore, a migration or a standby withholds keys, and messages are none.
 bool Messenger::is_open(Slot slot, bool write) {
-  return parts_.service.gate({.slot = slot, .write = write, .during_restore = true}, os::now()) ==
+  return parts_.service.gate({.slot = slot, .write = write, .in_any_role = true}, os::now()) ==
          replication::Gate::kOpen;
 }
 

@@ -79,7 +79,9 @@ Next Answerer::run_one(const Request& head, std::string_view& input, replication
   const serving::Need asked{.slot = need.slot,
                             .write = need.access == commands::Access::kWrite,
                             .reads_lone_write = dispatcher_.checks().reads_lone_write(request, need)};
-  if (service_.gate(asked, now) != replication::Gate::kOpen) return Next::kWait;
+  const replication::Gate gate = service_.gate(asked, now);
+  if (gate == replication::Gate::kStandby || gate == replication::Gate::kUncopied) return Next::kRedirect;
+  if (gate != replication::Gate::kOpen) return Next::kWait;
   if (head.listed && !take_listing(head, request)) return Next::kWait;
 
   const commands::Outcome outcome = executor_.execute(stand_in_, request, replies_);

@@ -203,7 +203,8 @@ std::string BackupContents::library_for(const SlotSet& slots) const {
   }
   std::map<std::string, std::string> chosen;
   for (const auto& [shared, library] : nearest) merge_library(*library, chosen);
-  chosen.erase(std::string(keyspace::Holds::kKey));
+  for (const std::string_view own : {keyspace::Holds::kKey, keyspace::kPairingsKey, keyspace::kCursorsKey})
+    chosen.erase(std::string(own));
 
   std::string entries;
   keyspace::EntryWriter writer(entries);

@@ -1,0 +1,14 @@
+// Turns entries of another cluster's feed into entries for this shard's own stream.
+#pragma once
+
+#include "keyspace/keyspace.h"
+
+namespace quorate::keyspace {
+
+// Applies entries of `slots` and of their library, and appends what it has applied to `applied`. That has no
+// groups, and of the other shard's own tables only the holds on those slots. Returns false, with nothing
+// changed, if an entry is malformed or of another slot. With `replace`, it first empties the slots.
+bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entries, bool replace,
+                   std::string& applied);
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,59 @@
+// What each slot is to another cluster: its source or its standby. Both tables are keys of the library slot,
+// so every later primary has them, and their rows move with their slots (B1). They may name slots that the
+// shard has given away or has yet to get.
+#pragma once
+
+#include "base/slot_table.h"
+#include "replication/feed/messages.h"
+
+namespace quorate::keyspace {
+
+class Store;
+
+// The part of a cluster's id that recoveries keep, made odd so that zero can mean none.
+using Side = Strong<struct SideTag>;
+constexpr Side side_of(ClusterId cluster) { return Side(cluster.value >> 32 << 1 | 1); }
+
+// Names a promotion. It is also the least fencing token that its source gives.
+using Generation = Strong<struct GenerationTag>;
+
+struct Pairing {
+  enum class Role : std::uint8_t { kSource, kStopped, kStandby };
+  enum class Data : std::uint8_t {
+    kPlaced,  // A source's own, or else it goes with a cursor.
+    kFormer,  // A standby's from before it turned round. It has every confirmed write.
+    kPartial,
+  };
+
+  bool is_source() const { return role == Role::kSource; }
+  bool is_standby() const { return role == Role::kStandby; }
+
+  Side peer;
+  Role role = Role::kSource;
+  Data data = Data::kPlaced;
+  Generation promised;    // The highest that it has been told of.
+  Generation generation;  // Of the promotion from which its data comes.
+  Generation handed;      // The last that it took with all of its peer's writes,
+  feed::Cursor handed_at;  // and its own place then.
+  std::uint64_t lift = 0;        // What FENCE adds to the shard's epoch.
+  std::uint64_t peer_token = 0;  // Roughly the highest fencing token of its peer.
+
+  QUORATE_FIELDS(peer, role, data, promised, generation, handed, handed_at, lift, peer_token)
+  friend bool operator==(const Pairing&, const Pairing&) = default;
+};
+
+using Pairings = SlotTable<Pairing>;
+// A standby's places in its source's feed. After a promotion they say where the two parted.
+using Cursors = SlotTable<std::optional<feed::Cursor>>;
+
+inline constexpr std::string_view kPairingsKey = "p";
+inline constexpr std::string_view kCursorsKey = "q";
+
+// A value that cannot be read stops every slot.
+Pairings pairings_from(std::string_view value);
+Cursors cursors_in(const Store& store);
+// Each appends the entry that makes it the shard's table.
+void describe(const Pairings& pairings, std::string& entries);
+void describe(const Cursors& cursors, std::string& entries);
+
+}  // namespace quorate::keyspace

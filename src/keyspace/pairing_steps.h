@@ -1,0 +1,90 @@
+// The steps by which a slot changes its role, and what primaries, tools and the other side say about them.
+// models/standby.pml checks the rules.
+#pragma once
+
+#include "keyspace/pairing.h"
+
+namespace quorate::standby {
+
+using keyspace::Cursors;
+using keyspace::Generation;
+using keyspace::Pairing;
+using keyspace::Pairings;
+using keyspace::Side;
+
+// The user as whom each side's nodes log in at the other's.
+inline constexpr std::string_view kPeerUser = "quorate-standby";
+
+// How to reach the other side.
+struct Contact {
+  std::vector<Address> nodes;
+  std::string password;
+
+  QUORATE_FIELDS(nodes, password)
+  bool valid() const { return !nodes.empty(); }
+};
+
+// Each may be repeated, and may arrive however late.
+struct Step {
+  enum class Kind : std::uint8_t {
+    kJoin,  // Empty slots become the peer's standby.
+    kLead,  // A source takes the peer for its standby.
+    kStop,
+    kTake,
+    kSeize,  // As kTake, but the peer may have other writes.
+    kTurn,   // Stopped slots become the peer's standby, and are copied again.
+  };
+
+  Kind kind = Kind::kStop;
+  Side own, peer;
+  Generation generation;
+  std::uint64_t peer_token = 0;
+
+  QUORATE_FIELDS(kind, own, peer, generation, peer_token)
+  bool valid() const { return kind <= Kind::kTurn && peer && peer != own; }
+};
+
+// A primary's answer to a step or a question. It speaks only for `slots`.
+struct Report {
+  Side side;
+  SlotSet slots;
+  Pairings pairings;
+  Cursors cursors;
+  std::uint64_t token = 0;  // No fencing token of its slots has been higher.
+  std::uint64_t keys = 0;
+  feed::Place end;
+  SlotSet drained;  // Stopped, and the standby has committed all of their changes.
+  std::optional<std::uint64_t> lag_ms;
+  std::vector<Address> peer_nodes;
+  std::string trouble;
+
+  QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble)
+};
+
+// The standby has committed these slots' changes up to the cursor (B4).
+struct Receipt {
+  Side from;
+  SlotSet slots;
+  feed::Cursor cursor;
+
+  QUORATE_FIELDS(from, slots, cursor)
+};
+
+// The shard at which a step runs.
+struct Scene {
+  Epoch epoch;
+  feed::Cursor end;
+  bool is_empty = false;
+};
+
+// Returns why the step is refused, or nothing.
+std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene);
+// What a slot does on seeing its peer's committed state.
+void meet(Pairing& slot, const Pairing& peer, std::uint64_t peer_token);
+
+// The first generation from `least` on that belongs to that side (B6).
+constexpr Generation generation_for(Side own, Side peer, std::uint64_t least) {
+  return Generation(least + (least + (own > peer ? 1 : 0)) % 2);
+}
+
+}  // namespace quorate::standby

@@ -1,0 +1,105 @@
+#include "tools/standby/attach.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "os/clock.h"
+#include "os/entropy.h"
+#include "tools/admin/live_changes.h"
+#include "tools/standby/set_aside.h"
+
+namespace quorate::standby {
+namespace {
+
+constexpr std::size_t kMostContacts = 24;
+constexpr Duration kCaughtUpWithin = 1s;
+constexpr Duration kLookAtCopyEvery = 100ms;
+constexpr Duration kShowCopyEvery = 5s;
+constexpr Duration kLongestStandstill = 60s;
+
+// Gives the visitor's nodes a login at the host's. The password is new, so no earlier standby has it.
+void introduce(Region& visitor, Region& host) {
+  Contact contact{.password = fmt::format("{:016x}{:016x}", os::entropy(), os::entropy())};
+  const std::vector<Address>& all = host.nodes();
+  const std::size_t count = std::min(all.size(), kMostContacts);
+  for (std::size_t i = 0; i < count; ++i) contact.nodes.push_back(all[i * all.size() / count]);
+
+  tools::EveryNode hosts(tools::Session(host.address(), host.access()));
+  tools::share_user(hosts,
+                    {.name = std::string(kPeerUser), .rules = {"reset", "on", ">" + contact.password, "+quorate|peer"}},
+                    host.access());
+  tools::EveryNode visitors(tools::Session(visitor.address(), visitor.access()));
+  if (visitors.ask({"QUORATE", "STANDBY", "CONTACT", std::to_string(os::unix_micros()), encoded(contact)}) == 0)
+    throw std::runtime_error("no node has taken the other side's addresses:" + visitors.troubles());
+}
+
+void await_catch_up(Region& standby, Region& source) {
+  std::tuple<std::size_t, std::uint64_t> progress;
+  Instant moved_at = os::now(), shown_at = moved_at;
+  for (;; std::this_thread::sleep_for(kLookAtCopyEvery)) {
+    const Survey survey = standby.survey();
+    if (survey.any(&Pairing::is_source)) throw std::runtime_error("the standby has been promoted meanwhile");
+    const std::size_t copied =
+        survey.pairings
+            .where([](const Pairing& slot) { return slot.is_standby() && slot.data == Pairing::Data::kPlaced; })
+            .size();
+    if (copied == kSlotCount && survey.lags_under(kCaughtUpWithin) && source.survey().lags_under(kCaughtUpWithin)) {
+      return fmt::print("{} is a standby of {}. It has {} keys, and is {} ms behind.\n", standby.address().text(),
+                        source.address().text(), survey.keys, *survey.lag_ms);
+    }
+    const Instant now = os::now();
+    if (std::exchange(progress, {copied, survey.keys}) != std::tuple(copied, survey.keys)) moved_at = now;
+    if (now > moved_at + kLongestStandstill)
+      throw std::runtime_error("the standby is not catching up, though its nodes go on trying. " + survey.trouble);
+    if (now < shown_at + kShowCopyEvery) continue;
+    fmt::print("{} keys; {} of {} slots are copied. {}\n", survey.keys, copied, kSlotCount,
+               moved_at < shown_at + kLookAtCopyEvery ? survey.trouble : "");
+    std::fflush(stdout);
+    shown_at = now;
+  }
+}
+
+// Those that do not follow, and will not begin to by themselves.
+SlotSet diverged(const Survey& standby, const Survey& source) {
+  SlotSet slots;
+  for (const auto& row : source.pairings.of(SlotSet::all())) {
+    const auto has_own_writes = [&](const Pairing& own) {
+      return own.peer == source.side && !own.is_standby() && row.value.handed <= own.generation;
+    };
+    slots = slots | standby.pairings.where(has_own_writes, row.slots);
+  }
+  return slots;
+}
+
+}  // namespace
+
+void attach(Region& standby, Region& source, const std::filesystem::path& folder,
+            const std::function<void(const std::string&)>& confirm) {
+  const Survey own = standby.survey(), theirs = source.survey();
+  const std::string name = standby.address().text(), source_name = source.address().text();
+  const Generation generation = theirs.highest(&Pairing::generation);
+  const bool turns = !diverged(own, theirs).empty();
+  if (own.side == theirs.side) throw std::runtime_error("both addresses are of the same cluster");
+  if (!theirs.all(&Pairing::is_source))
+    throw std::runtime_error(fmt::format("{} is not a source; see quorate promote", source_name));
+  if (own.keys != 0 && !own.any([&](const Pairing& slot) { return slot.peer == theirs.side; }))
+    throw std::runtime_error(fmt::format("a new standby must be empty, and {} has {} keys", name, own.keys));
+  if (turns && own.any([&](const Pairing& slot) { return !slot.is_standby() && slot.generation >= generation; }))
+    throw std::runtime_error(fmt::format("{} was promoted after {}, so swap the two addresses", name, source_name));
+  if (theirs.any([&](const Pairing& slot) { return slot.peer && slot.peer != own.side; }))
+    confirm(fmt::format("{} has another standby, which must never be promoted after this.", source_name));
+
+  introduce(standby, source);
+  introduce(source, standby);
+  if (turns) {
+    const Generation promise = std::max(generation, own.highest(&Pairing::promised));
+    set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors, folder);
+    standby.take({Step::Kind::kTurn, own.side, theirs.side, generation, theirs.token});
+  }
+  standby.take({Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token});
+  source.take({Step::Kind::kLead, theirs.side, own.side});
+  await_catch_up(standby, source);
+}
+
+}  // namespace quorate::standby

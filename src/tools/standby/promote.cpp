@@ -1,0 +1,139 @@
+#include "tools/standby/promote.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "os/clock.h"
+
+namespace quorate::standby {
+namespace {
+
+constexpr Duration kMostLagToBegin = 1s;
+constexpr Duration kPatienceWithGoneSource = 1s;
+constexpr Duration kSurveyAgainAfter = 5ms;
+// How far a generation is above the tokens that are known: by 10,000 ballots, or by 100 cold renewals.
+constexpr std::uint64_t kPlannedMargin = 100'000'000;
+constexpr std::uint64_t kForcedMargin = 1'000'000'000'000;
+
+std::uint64_t highest_known(const Survey& survey) {
+  return std::max(
+      {survey.token, survey.highest(&Pairing::promised).value, survey.highest(&Pairing::peer_token)});
+}
+
+// The slots for which the target may lack a write of the other side's (B7).
+SlotSet lacking(const Survey& target, const Survey& other, const SlotSet& drained) {
+  SlotSet slots;
+  for (const auto& row : target.pairings.of(SlotSet::all())) {
+    const Pairing& own = row.value;
+    const auto is_later = [&](const Pairing& theirs) { return theirs.generation > own.generation; };
+    slots = slots | (own.data != Pairing::Data::kPlaced ? row.slots
+                     : own.is_standby()                 ? row.slots - drained
+                                                        : other.pairings.where(is_later, row.slots));
+  }
+  return slots;
+}
+
+class PlannedPromotion {
+ public:
+  PlannedPromotion(Region& target, Region& other) : target_(target), other_(other) {}
+
+  // Waits until the writes would stop only briefly. It changes nothing.
+  void prepare(Duration patience) {
+    for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(kSurveyAgainAfter)) {
+      own_ = target_.survey();
+      theirs_ = other_.survey(patience);
+      if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side; }))
+        throw client::Error(fmt::format("{} is not paired with this cluster", other_.address().text()));
+      const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
+                            !theirs_.any(&Pairing::is_source);
+      if (is_close && lacking(own_, theirs_, SlotSet::all()).empty()) return;
+      if (os::now() > deadline) throw client::Error("this cluster has not caught up; see quorate standby");
+    }
+  }
+
+  bool is_done() const { return own_.all(&Pairing::is_source) && !theirs_.any(&Pairing::is_source); }
+
+  void stop_and_drain() {
+    do {
+      generation_ = generation_for(own_.side, theirs_.side,
+                                   std::max(highest_known(own_), highest_known(theirs_)) + kPlannedMargin);
+      own_ = target_.take({Step::Kind::kStop, own_.side, theirs_.side, generation_});
+      stopped_at_ = std::min(stopped_at_, os::now());
+      theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_});
+    } while (theirs_.token >= generation_.value);
+    for (const Instant deadline = os::now() + Region::kPatience;
+         !lacking(own_, theirs_, theirs_.drained).empty(); std::this_thread::sleep_for(kSurveyAgainAfter)) {
+      if (os::now() > deadline) throw client::Error("the last changes have not arrived");
+      // A slot that was stopped may have begun to follow since.
+      if (!own_.all(&Pairing::is_standby)) own_ = target_.survey();
+      theirs_ = other_.survey();
+    }
+  }
+
+  Duration take() {
+    target_.take({Step::Kind::kTake, own_.side, theirs_.side, generation_});
+    return os::now() - stopped_at_;
+  }
+
+ private:
+  Region& target_;
+  Region& other_;
+  Survey own_, theirs_;
+  Generation generation_;
+  Instant stopped_at_ = kNever;
+};
+
+void force(Region& target, const Survey& own) {
+  const Side peer = own.highest(&Pairing::peer);
+  const Generation generation = generation_for(own.side, peer, highest_known(own) + kForcedMargin);
+  target.take({Step::Kind::kStop, own.side, peer, generation});
+  target.take({Step::Kind::kSeize, own.side, peer, generation});
+  fmt::print(
+      "{0} is now the source. The old source stops as soon as it reaches this one.\n"
+      "Then turn it round with: quorate standby OLD:PORT --of {0}\n",
+      target.address().text());
+}
+
+}  // namespace
+
+void promote(Region& target, const client::Access& other_access,
+             const std::function<void(const std::string&)>& confirm_force) {
+  const Survey own = target.survey();
+  const std::string name = target.address().text();
+  if (own.any([](const Pairing& slot) { return !slot.peer; }))
+    throw std::runtime_error(fmt::format("{} is no standby; see quorate standby", name));
+  if (own.any([](const Pairing& slot) { return slot.data == Pairing::Data::kPartial; }))
+    throw std::runtime_error(fmt::format("{} has not finished its first copy, so nothing was changed", name));
+
+  std::optional<Region> other;
+  std::optional<PlannedPromotion> planned;
+  try {
+    planned.emplace(target, other.emplace(own.peer_nodes, other_access))
+        .prepare(confirm_force ? kPatienceWithGoneSource : Region::kPatience);
+  } catch (const client::Error& error) {
+    if (own.all(&Pairing::is_source))
+      return fmt::print("{} is a source already. As for the other side: {}\n", name, error.what());
+    if (!confirm_force || error.lasting) {
+      throw std::runtime_error(fmt::format("the source cannot hand over, so nothing was changed: {}{}", error.what(),
+                                           error.lasting ? "" : ". If it is gone, add --source-gone"));
+    }
+    fmt::print("The source cannot hand over: {}\n", error.what());
+    if (own.lag_ms) fmt::print("This cluster has every write from before {} ms ago.\n", *own.lag_ms);
+    confirm_force("Writes that WAITSTANDBY did not confirm may be lost.");
+    return force(target, target.survey());
+  }
+  if (planned->is_done()) return fmt::print("{} is the source already.\n", name);
+  try {
+    planned->stop_and_drain();
+    const Duration stop = planned->take();
+    fmt::print("{} is now the source, and {} its standby. Writes stopped for {} ms.\n", name,
+               other->address().text(), to_millis(stop));
+  } catch (const client::Error& error) {
+    throw std::runtime_error(
+        fmt::format("{}. Nothing is lost, but writes may have stopped. Run quorate promote again, for {} or for {}",
+                    error.what(), name, other->address().text()));
+  }
+}
+
+}  // namespace quorate::standby

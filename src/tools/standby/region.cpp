@@ -1,0 +1,105 @@
+#include "tools/standby/region.h"
+
+#include <fmt/core.h>
+
+#include <set>
+#include <thread>
+
+#include "client/fan_out.h"
+#include "os/clock.h"
+
+namespace quorate::standby {
+namespace {
+
+constexpr Duration kMapTimeout = 1s;
+constexpr Duration kStepTimeout = 2s;
+constexpr Duration kAskPrimariesAgainAfter = 20ms;
+
+}  // namespace
+
+void Survey::add(const Report& report) {
+  side = report.side;
+  pairings.take(report.pairings, report.slots);
+  cursors.take(report.cursors, report.slots);
+  ends.set(report.slots, report.end);
+  drained = drained | report.drained;
+  token = std::max(token, report.token);
+  keys += report.keys;
+  if (!report.trouble.empty() && (!report.lag_ms || (lag_ms && report.lag_ms > lag_ms))) trouble = report.trouble;
+  lag_ms = lag_ms && report.lag_ms ? std::max(lag_ms, report.lag_ms) : std::nullopt;
+  if (!report.peer_nodes.empty()) peer_nodes = report.peer_nodes;
+}
+
+Region::Region(const std::vector<Address>& seeds, client::Access access) : access_(std::move(access)) {
+  std::mutex mutex;
+  client::Error failure("no node of it is known");
+  client::fan_out(seeds.size(), [&](std::size_t index) {
+    try {
+      client::SlotMap map = fetch_map(seeds[index]);
+      const std::lock_guard lock(mutex);
+      if (!map_.complete()) map_ = std::move(map), address_ = seeds[index];
+    } catch (const client::Error& error) {
+      const std::lock_guard lock(mutex);
+      if (!failure.lasting) failure = error;
+    }
+  });
+  if (address_.port == 0) throw client::Error(failure);
+  std::set<Address> nodes;
+  for (const client::SlotMap::Range& range : map_.ranges) {
+    nodes.insert(range.primary);
+    nodes.insert(range.replicas.begin(), range.replicas.end());
+  }
+  if (nodes.empty()) throw client::Error(fmt::format("{} knows of no primary", address_.text()));
+  nodes_.assign(nodes.begin(), nodes.end());
+}
+
+client::SlotMap Region::fetch_map(const Address& node) const {
+  client::Client client(node, access_, kMapTimeout);
+  return client::SlotMap::fetch_owners(client);
+}
+
+Survey Region::ask(const client::Command& command, Duration patience) {
+  Survey survey;
+  SlotSet left = SlotSet::all();
+  std::string trouble = "they have none, or are moving";
+  std::mutex mutex;
+  const auto ask_one = [&](const Address& address, std::optional<client::Client>& primary) {
+    try {
+      if (!primary) primary.emplace(address, access_, kStepTimeout);
+      const resp::Reply reply = primary->call(command);
+      const std::optional<Report> report = reply.is_error() ? std::nullopt : decoded<Report>(reply.text);
+      if (!report) {
+        const resp::Reason reason = resp::reason_of(reply.text);
+        throw client::Error(fmt::format("{}: {:.300}", address.text(), reply.text),
+                            !worth_retrying(reason) && !is_kind_of(reason, resp::Reason::kInDoubt));
+      }
+      const std::lock_guard lock(mutex);
+      survey.add(*report);
+      left = left - report->slots;
+    } catch (const client::Error& error) {
+      primary.reset();
+      if (error.lasting) throw;
+      const std::lock_guard lock(mutex);
+      trouble = error.what();
+    }
+  };
+  for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(kAskPrimariesAgainAfter)) {
+    std::vector<Address> owners;
+    for (const client::SlotMap::Shard& shard : map_.shards()) {
+      if (!(shard.slots & left).empty()) primaries_.try_emplace(owners.emplace_back(shard.primary));
+    }
+    client::fan_out(
+        owners.size(), [&](std::size_t index) { ask_one(owners[index], primaries_.at(owners[index])); },
+        owners.size());
+    if (left.empty()) return survey;
+    if (os::now() > deadline)
+      throw client::Error(fmt::format("no primary answers for slots {:.80}: {}", left.text(), trouble));
+    try {
+      map_ = fetch_map(nodes_[maps_fetched_++ % nodes_.size()]);
+    } catch (const client::Error& error) {
+      trouble = error.what();
+    }
+  }
+}
+
+}  // namespace quorate::standby

@@ -1,0 +1,66 @@
+// One cluster of a pair, as quorate standby and quorate promote see it.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "client/slot_map.h"
+#include "keyspace/pairing_steps.h"
+
+namespace quorate::standby {
+
+// What the primaries of all slots have answered.
+struct Survey {
+  bool all(const std::function<bool(const Pairing&)>& test) const { return pairings.where(test) == SlotSet::all(); }
+  bool any(const std::function<bool(const Pairing&)>& test) const { return !pairings.where(test).empty(); }
+  template <typename Value>
+  Value highest(Value Pairing::*field) const {
+    Value top{};
+    for (const auto& row : pairings.of(SlotSet::all())) top = std::max(top, row.value.*field);
+    return top;
+  }
+  bool lags_under(Duration limit) const { return lag_ms && std::chrono::milliseconds(*lag_ms) < limit; }
+  void add(const Report& report);
+
+  Side side;
+  Pairings pairings;
+  Cursors cursors;
+  SlotTable<feed::Place> ends;
+  SlotSet drained;
+  std::uint64_t token = 0, keys = 0;
+  std::optional<std::uint64_t> lag_ms = 0;
+  std::vector<Address> peer_nodes;
+  std::string trouble;  // Of a shard that lags.
+};
+
+// It keeps its connections, so that a step takes one round trip. Its methods throw client::Error.
+class Region {
+ public:
+  static constexpr Duration kPatience = 15s;
+
+  // Asks all of these at once, and needs an answer from one.
+  Region(const std::vector<Address>& seeds, client::Access access);
+
+  // Each goes on until a primary has answered for every slot.
+  Survey survey(Duration patience = kPatience) { return ask({"QUORATE", "STANDBY", "REPORT"}, patience); }
+  Survey take(const Step& step, Duration patience = kPatience) {
+    return ask({"QUORATE", "STANDBY", "STEP", encoded(step)}, patience);
+  }
+
+  const Address& address() const { return address_; }
+  const std::vector<Address>& nodes() const { return nodes_; }  // Sorted.
+  const client::Access& access() const { return access_; }
+
+ private:
+  Survey ask(const client::Command& command, Duration patience);
+  client::SlotMap fetch_map(const Address& node) const;
+
+  const client::Access access_;
+  Address address_;
+  std::vector<Address> nodes_;
+  client::SlotMap map_;
+  std::map<Address, std::optional<client::Client>> primaries_;
+  std::size_t maps_fetched_ = 0;
+};
+
+}  // namespace quorate::standby
