@@ -7,6 +7,7 @@
 #include "os/clock.h"
 #include "tools/admin/events.h"
 #include "tools/admin/status_text.h"
+#include "tools/standby/region.h"
 
 namespace quorate::cli {
 namespace {
@@ -26,6 +27,24 @@ int exit_status(const tools::Json& status, bool strict) {
   return tools::is_critical(status) || (strict && !flawless) ? kTrouble : 0;
 }
 
+// Gossip does not carry the lag, so the primaries are asked. Null if there is no pair, or they do not answer.
+tools::Json pair_status(const Target& target) {
+  try {
+    if (target.connect(1s).call({"QUORATE", "STANDBY", "CONTACT"}).integer != 1) return nullptr;
+    const standby::Survey survey = standby::Region({client::parse_address(target.address)}, target.load_access()).survey(0s);
+    return {{"role", survey.all(&standby::Pairing::is_source) ? "source" : survey.all(&standby::Pairing::is_standby) ? "standby" : "stopped"},
+            {"lag_ms", survey.lag_ms ? tools::Json(*survey.lag_ms) : tools::Json()}};
+  } catch (const client::Error&) {
+    return nullptr;
+  }
+}
+
+std::string pair_text(const tools::Json& pair) {
+  if (pair.is_null()) return "";
+  const tools::Json& lag = pair.at("lag_ms");
+  return fmt::format("\nThis cluster's role is {}. {}\n", pair.at("role").get<std::string>(), lag.is_null() ? "The standby's lag is unknown." : fmt::format("The standby is {} ms behind.", lag.dump()));
+}
+
 Action define_status(Arguments& arguments) {
   auto options = std::make_shared<StatusArguments>();
   options->target.declare(arguments);
@@ -35,8 +54,10 @@ Action define_status(Arguments& arguments) {
   arguments.footer(
       "It exits with 3 if clients are being refused, or if too few voters are left for a failover.");
   return [options] {
-    const tools::Json status = options->target.open().status();
-    fmt::print("{}", options->json ? status.dump(2) + '\n' : tools::status_text(status, options->all));
+    tools::Json status = options->target.open().status();
+    const tools::Json pair = pair_status(options->target);
+    if (!pair.is_null()) status["standby"] = pair;
+    fmt::print("{}", options->json ? status.dump(2) + '\n' : tools::status_text(status, options->all) + pair_text(pair));
     return exit_status(status, options->strict);
   };
 }

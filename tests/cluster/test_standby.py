@@ -48,9 +48,11 @@ def test_a_standby_serves_only_stale_reads(make_cluster):
         assert sorted(stale(server, "KEYS", "*")) == ["a", "b"]
     with standby.replicas()[0].connect() as connection:
         assert connection.call("READONLY")
-        assert connection.call("GET", "a").code == "STANDBY"
+        assert connection.call("GET", "a") == f"MOVED 15495 {primary.address}"
     assert (role(source), role(standby)) == ("source", "standby")
-    assert all(int(each.primary().info()["standby_lag_ms"]) >= 0 for each in (source, standby))
+    for cluster in (source, standby):
+        assert int(cluster.primary().info()["standby_lag_ms"]) >= 0
+        assert " ms behind" in cluster.run("status", cluster.address).stdout
 
 
 def test_mistakes_are_refused(pair, make_cluster):
@@ -86,7 +88,7 @@ def test_a_stale_read_deletes_no_key(pair):
 @pytest.mark.parametrize("through", ["node", "gateway"])
 def test_waitstandby_covers_a_replayed_reply(pair, through):
     source, standby = pair
-    server = source.add_gateway() if through == "gateway" else source.primary()
+    server = source.add_gateway(hold_time=2000) if through == "gateway" else source.primary()
     once = ("ONCE", "{a}:token", 600_000, "INCR", "{a}")
     standby.kill()
     assert server.call(*once) == 1
@@ -97,7 +99,12 @@ def test_waitstandby_covers_a_replayed_reply(pair, through):
         assert [connection.call("WAITSTANDBY", 20) for _ in range(2)] == [0, 0]
         standby.start()
         assert connection.call("WAITSTANDBY", FOREVER) == 1
-    assert stale(standby.primary(), "GET", "{a}") == "1"
+        assert stale(standby.primary(), "GET", "{a}") == "1"
+        if through == "gateway":
+            standby.kill()
+            assert connection.call("INCR", "{a}") == 2
+            source.kill()
+            assert connection.call("WAITSTANDBY", 20) == 0
 
 
 def test_planned_promotions_lose_nothing(make_cluster, folder):
@@ -105,8 +112,8 @@ def test_planned_promotions_lose_nothing(make_cluster, folder):
     gateways = {old: old.add_gateway(), new: new.add_gateway()}
     once = ("ONCE", "{a}:token", 600_000, "INCR", "{a}")
     assert old.call(*once) == 1 and gateways[old].call("FUNCTION", "LOAD", LIBRARY)
+    attach(new, old)
     with FareHolds(*gateways.values()) as load:
-        attach(new, old)
         for _ in range(3):
             load.wait_for_more()
             _, token = old.call("FENCE", "a")
@@ -122,7 +129,7 @@ def test_planned_promotions_lose_nothing(make_cluster, folder):
 
 def test_nodes_use_tls_and_a_login_of_their_own(make_cluster, folder):
     authority = str(folder / "root.pem")
-    settings = make_certificates(folder) | {"tls_ca_file": authority, "start": False}
+    settings = make_certificates(folder) | {"tls": "all", "tls_ca_file": authority, "start": False}
 
     def make(password):
         env = {"QUORATE_PASSWORD": password, "QUORATE_TLS_CA_FILE": authority}

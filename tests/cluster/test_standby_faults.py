@@ -1,6 +1,10 @@
 """A standby through failovers, power cuts and resharding on both sides."""
 
-from fare_holds import FareHolds
+import subprocess
+from itertools import product
+
+from fare_holds import RIDERS, FareHolds
+from harness import wait_until
 
 
 def fail_over(cluster):
@@ -21,10 +25,10 @@ def cut_the_power(cluster):
     cluster.start()
 
 
-def test_confirmed_holds_outlive_faults_and_the_loss_of_a_region(make_cluster):
+def test_confirmed_holds_outlive_faults_and_the_loss_of_a_region(make_cluster, folder):
     source, standby = make_cluster(shards=1, spares=3), make_cluster(shards=1, spares=3)
-    reader = standby.add_gateway()
-    with FareHolds(source.add_gateway()) as load:
+    writer, reader = source.add_gateway(), standby.add_gateway()
+    with FareHolds(writer) as load:
         standby.run("standby", standby.address, "--of", source.address)
         for fault in (fail_over, grow, cut_the_power):
             for cluster in (source, standby):
@@ -39,4 +43,62 @@ def test_confirmed_holds_outlive_faults_and_the_loss_of_a_region(make_cluster):
         for node in source.nodes:
             node.resume()
     load.check(reader, load.confirmed)
-    assert reader.call("SET", "a", "1")
+    wait_until(lambda: all(writer.call("GET", key) is not None for key in "abcd"), "the old source to stop")
+    source.wait_healthy()
+    with FareHolds(reader) as later:
+        source.run("standby", source.address, "--of", standby.address, "--set-aside", folder / "aside")
+        later.wait_for_more()
+        source.run("promote", source.address)
+    later.check(writer, load.confirmed + later.acknowledged)
+
+
+def test_a_standby_that_has_lost_its_place_is_copied_again(make_cluster):
+    source, standby = make_cluster(shards=1), make_cluster(shards=2, replicas=0)
+    reader = standby.add_gateway()
+    standby.run("standby", standby.address, "--of", source.address)
+    with FareHolds(source.add_gateway()) as load:
+        assert source.call("SET", "deleted", "1")
+        load.wait_for_more()
+        standby.kill()
+        assert source.call("DEL", "deleted") == 1
+        for node in source.nodes:
+            node.restart(empty=True)
+            source.wait_healthy()
+        standby.start()
+        confirmed = len(load.confirmed)
+
+        def is_confirming():
+            load.check(reader, load.confirmed)
+            return len(load.confirmed) > confirmed + 100
+
+        wait_until(is_confirming, "the new copy")
+    assert all("copied from the source again" in node.log() for node in standby.nodes)
+    assert reader.call("DBSIZE") == 3 * RIDERS
+
+
+def test_interrupted_promotions_leave_at_most_one_writer(make_cluster):
+    sides = [make_cluster(shards=2, replicas=0), make_cluster(shards=3, replicas=0)]
+    gateways = [side.add_gateway() for side in sides]
+    sides[1].run("standby", sides[1].address, "--of", sides[0].address)
+
+    def changes():
+        return sum(node.log().count("The role of slots") for side in sides for node in side.nodes)
+
+    with FareHolds(*gateways) as load:
+        writer = 0
+        for steps, goes_back in product([1, 2, 3], [False, True]):
+            load.wait_for_more()
+            target, wanted = sides[1 - writer], changes() + steps
+            with subprocess.Popen([target.program, "promote", target.address]) as promotion:
+                while promotion.poll() is None and changes() < wanted:
+                    pass
+                promotion.kill()
+            for gateway in gateways:
+                before = list(load.acknowledged)
+                if any(gateway.call("SET", key, "1") for key in "abcd"):
+                    load.check(gateway, before)
+                    other = gateways[1 - gateways.index(gateway)]
+                    assert not any(other.call("SET", key, "1") for key in "abcd")
+            writer = writer if goes_back else 1 - writer
+            sides[writer].run("promote", sides[writer].address)
+            load.check(gateways[writer], load.acknowledged)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/clients/call.h"
+#include "resp/errors.h"
 
 namespace quorate::gateway {
 namespace {
@@ -44,6 +45,9 @@ std::optional<Instant> deadline_of(const Call& call) {
 bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   Client& client = call.client;
   if (std::ranges::count(parts, kShardLostSlots) != 0) return false;
+  const auto is_unserved = [](std::string_view part) { return part.starts_with('-') && resp::worth_retrying(part.substr(1, part.size() - 3)); };
+  if (awaited_by(call) == WrittenShards::kAtStandby && std::ranges::any_of(parts, is_unserved))
+    return call.reply.integer(0), true;
   if (write_first_error(parts, false, call.reply)) return true;
   const Counts wanted = wanted_by(call);
   Counts least(wanted.size(), INT64_MAX);

@@ -59,6 +59,7 @@ void administer_standby(Call& call) {
     return call.fail("ERR A standby needs protocol level 3; upgrade every node first");
   if (call.size() == 3 && call.is(2, "report")) return call.reply.bulk(encoded(keeper_of(call).report()));
   if (call.size() == 4 && call.is(2, "step")) return take_standby_step(call);
+  if (call.size() == 3 && call.is(2, "contact")) return call.reply.integer(keeper_of(call).has_contact() ? 1 : 0);
   if (call.size() != 5 || !call.is(2, "contact")) return call.fail(kSyntaxError);
   const auto version = parse_decimal<std::uint64_t>(call[3]);
   const auto contact = decoded<standby::Contact>(call[4]);
@@ -102,7 +103,7 @@ constexpr Command kStandbyCommands[] = {
      "timeout", "Gives 1 once the standby cluster has committed all of this connection's writes, or else 0.",
      waitstandby_needs},
     {"quorate|standby", -3, kPairFlags | kSecret, Group::kCluster, kNoKeys, administer_standby,
-     "REPORT | STEP step | CONTACT version contact",
+     "REPORT | STEP step | CONTACT [version contact]",
      "Shows or changes what this primary's slots are to another cluster.", standby_needs},
     {"quorate|peer", -4, kPairFlags, Group::kCluster, kNoKeys, serve_peer,
      "ASK slot | FEED request side | RECEIPT receipt", "For the nodes of this cluster's standby or source.",

@@ -89,6 +89,10 @@ void PairKeeper::follow_contact() {
   dialling_.contact = std::move(contact);
 }
 
+bool PairKeeper::has_contact() const {
+  return parts_.shared.values().find(node::SharedValue::Kind::kContact, kContactName) != nullptr;
+}
+
 void PairKeeper::set_contact(const Contact& contact, std::uint64_t version) {
   parts_.shared.merge({node::SharedValue::Kind::kContact, std::string(kContactName), version, encoded(contact)});
 }

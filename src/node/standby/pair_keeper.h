@@ -30,6 +30,7 @@ class PairKeeper {
 
   Side side() const { return keyspace::side_of(parts_.service.router.routing().cluster); }
   void set_contact(const Contact& contact, std::uint64_t version);
+  bool has_contact() const;
   void note(const Receipt& receipt);
   // Nothing while it is too early to say.
   std::optional<bool> confirms(const Written& written) const;
