@@ -43,7 +43,8 @@ class SlotTable {
 
   void set(const SlotSet& slots, const Value& value) {
     for (Row& row : rows_) row.slots = row.value == value ? row.slots | slots : row.slots - slots;
-    if (value != Value() && std::ranges::count(rows_, value, &Row::value) == 0) rows_.push_back({slots, value});
+    if (value != Value() && std::ranges::count(rows_, value, &Row::value) == 0)
+      rows_.push_back({slots, value});
     std::erase_if(rows_, [](const Row& row) { return row.slots.empty(); });
   }
   void take(const SlotTable& other, const SlotSet& slots) {

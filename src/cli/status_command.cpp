@@ -31,8 +31,11 @@ int exit_status(const tools::Json& status, bool strict) {
 tools::Json pair_status(const Target& target) {
   try {
     if (target.connect(1s).call({"QUORATE", "STANDBY", "CONTACT"}).integer != 1) return nullptr;
-    const standby::Survey survey = standby::Region({client::parse_address(target.address)}, target.load_access()).survey(0s);
-    return {{"role", survey.all(&standby::Pairing::is_source) ? "source" : survey.all(&standby::Pairing::is_standby) ? "standby" : "stopped"},
+    const standby::Survey survey =
+        standby::Region({client::parse_address(target.address)}, target.load_access()).survey(0s);
+    return {{"role", survey.all(&standby::Pairing::is_source)    ? "source"
+                     : survey.all(&standby::Pairing::is_standby) ? "standby"
+                                                                 : "stopped"},
             {"lag_ms", survey.lag_ms ? tools::Json(*survey.lag_ms) : tools::Json()}};
   } catch (const client::Error&) {
     return nullptr;
@@ -42,7 +45,9 @@ tools::Json pair_status(const Target& target) {
 std::string pair_text(const tools::Json& pair) {
   if (pair.is_null()) return "";
   const tools::Json& lag = pair.at("lag_ms");
-  return fmt::format("\nThis cluster's role is {}. {}\n", pair.at("role").get<std::string>(), lag.is_null() ? "The standby's lag is unknown." : fmt::format("The standby is {} ms behind.", lag.dump()));
+  return fmt::format("\nThis cluster's role is {}. {}\n", pair.at("role").get<std::string>(),
+                     lag.is_null() ? "The standby's lag is unknown."
+                                   : fmt::format("The standby is {} ms behind.", lag.dump()));
 }
 
 Action define_status(Arguments& arguments) {
@@ -57,7 +62,8 @@ Action define_status(Arguments& arguments) {
     tools::Json status = options->target.open().status();
     const tools::Json pair = pair_status(options->target);
     if (!pair.is_null()) status["standby"] = pair;
-    fmt::print("{}", options->json ? status.dump(2) + '\n' : tools::status_text(status, options->all) + pair_text(pair));
+    fmt::print("{}", options->json ? status.dump(2) + '\n'
+                                   : tools::status_text(status, options->all) + pair_text(pair));
     return exit_status(status, options->strict);
   };
 }

@@ -79,7 +79,7 @@ enum Flag : Flags {
   kMovesData = 1ULL << 44,     // From its first key to its second.
   kReturnsPairs = 1ULL << 45,  // With no WITHSCORES, its reply can hold pairs, which RESP3 nests differently.
   kNoWithScores = 1ULL << 46,  // It reads a sorted set, and any WITHSCORES among its arguments is data.
-  kInAnyRole = 1ULL << 47,  // It neither shows nor changes a key, so a standby runs it too.
+  kInAnyRole = 1ULL << 47,     // It neither shows nor changes a key, so a standby runs it too.
 };
 
 // The family that documentation lists it under. Most are ACL categories too.

@@ -112,7 +112,8 @@ constexpr Command kConnectionCommands[] = {
      "Lets a replica answer reads, which are as fresh as the primary's."},
     {"readwrite", 1, kFast | kNoScript, kConnectionGroup, kNoKeys, set_readonly<false>, "",
      "Undoes READONLY."},
-    {"stalereads", 1, kFast | kNoScript | kNoMulti, kConnectionGroup, kNoKeys, allow_stale_reads, "", "Lets a standby cluster answer reads, which may be old. RESET undoes it."},
+    {"stalereads", 1, kFast | kNoScript | kNoMulti, kConnectionGroup, kNoKeys, allow_stale_reads, "",
+     "Lets a standby cluster answer reads, which may be old. RESET undoes it."},
     {"time", 1, kFast, Group::kServer, kNoKeys, time, "",
      "Returns the cluster's time in seconds and microseconds."},
 };

@@ -124,7 +124,8 @@ void Parts::run(Call& call) {
     stop("ERR This cluster is set to read-only, and refuses every write; see quorate unfence");
     return call.fail(stop_error);
   }
-  if (!db.undoable() && (call.command.has(kUndoable) || current.only_looks || may_be_too_large(call))) begin_undo(call);
+  if (!db.undoable() && (call.command.has(kUndoable) || current.only_looks || may_be_too_large(call)))
+    begin_undo(call);
   try {
     if (!knows_time) [[unlikely]]
       require_time_for_keys(call);
@@ -252,7 +253,8 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   const Slot slot = request.slot.value_or(0);
   parts.current = {&session, request.slot};
   if (session.stale_reads) [[unlikely]]
-    parts.current.only_looks = !request.command->has(kAdmin | kInAnyRole) && parts.db.is_passive(request.slot);
+    parts.current.only_looks =
+        !request.command->has(kAdmin | kInAnyRole) && parts.db.is_passive(request.slot);
   parts.db.begin(slot, parts.now_ms);
   Call call{*request.command, request.args, slot, parts.db, reply, parts.now_ms, session, *this, may_block};
   parts.run(call);

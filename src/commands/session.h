@@ -63,7 +63,7 @@ struct Session {
   resp::Protocol protocol = resp::Protocol::kResp2;
   bool monitoring = false;
   bool authenticated = false;
-  bool readonly = false;  // It sent READONLY, so a replica answers its reads.
+  bool readonly = false;     // It sent READONLY, so a replica answers its reads.
   bool stale_reads = false;  // It sent STALEREADS, so a standby answers its reads.
   bool in_multi = false;
   bool patient = false;      // It is a gateway's link, and few of its requests are those of eager clients.

@@ -207,10 +207,14 @@ bool apply_to_table(Store& store, const TableEffect& effect) {
 
 bool visit_effects(std::string_view entries,
                    const std::function<void(Slot, std::string_view key, EffectCode)>& visit) {
-  return visit_operands(entries, [&](Slot slot, std::string_view key, EffectCode code, std::string_view) { visit(slot, key, code); });
+  return visit_operands(entries, [&](Slot slot, std::string_view key, EffectCode code, std::string_view) {
+    visit(slot, key, code);
+  });
 }
 
-bool visit_operands(std::string_view entries, const std::function<void(Slot, std::string_view key, EffectCode, std::string_view operands)>& visit) {
+bool visit_operands(
+    std::string_view entries,
+    const std::function<void(Slot, std::string_view key, EffectCode, std::string_view operands)>& visit) {
   std::optional<Store> scratch;
   while (const std::optional<Entry> entry = take_entry(entries)) {
     if (entry->slot > kLibrarySlot) return false;

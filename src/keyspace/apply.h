@@ -27,7 +27,9 @@ bool apply_to_table(Store& store, const TableEffect& effect);
 // Names each effect, in time that follows its size. Returns false if one is malformed.
 bool visit_effects(std::string_view entries,
                    const std::function<void(Slot, std::string_view key, EffectCode)>& visit);
-bool visit_operands(std::string_view entries, const std::function<void(Slot, std::string_view key, EffectCode, std::string_view operands)>& visit);
+bool visit_operands(
+    std::string_view entries,
+    const std::function<void(Slot, std::string_view key, EffectCode, std::string_view operands)>& visit);
 
 // Applies the effects of one entry, if there is one, to the object, whatever keys they name.
 bool replay(std::string_view entry, Object& object);

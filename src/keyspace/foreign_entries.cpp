@@ -2,8 +2,8 @@
 
 #include "base/check.h"
 #include "keyspace/apply.h"
-#include "keyspace/message_effects.h"
 #include "keyspace/library.h"
+#include "keyspace/message_effects.h"
 
 namespace quorate::keyspace {
 namespace {

@@ -241,13 +241,15 @@ bool Keyspace::apply(std::string_view entries) {
 }
 
 void Keyspace::read_tables() {
-  const std::string_view holds = library_value(store_, Holds::kKey), pairings = library_value(store_, kPairingsKey);
+  const std::string_view holds = library_value(store_, Holds::kKey),
+                         pairings = library_value(store_, kPairingsKey);
   if (holds == holds_.value() && pairings == pairings_value_) return;
   holds_ = Holds(holds);
   pairings_ = pairings_from(pairings_value_ = pairings);
   withheld_ = holds_.withheld();
   withheld_.passive = pairings_.where([](const Pairing& slot) { return !slot.is_source(); });
-  withheld_.uncopied = pairings_.where([](const Pairing& slot) { return slot.data != Pairing::Data::kPlaced; });
+  withheld_.uncopied =
+      pairings_.where([](const Pairing& slot) { return slot.data != Pairing::Data::kPlaced; });
 }
 
 // Up to release 0.2.1 a snapshot went slot after slot. An eighth of one spans several.

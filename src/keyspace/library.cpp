@@ -21,14 +21,16 @@ class Import final : public replication::LibraryImport {
   bool apply(std::string_view entry) override { return apply_entries(source_, entry); }
 
   void describe(const SlotSet& moved, std::string& entries) const override {
-    const Holds before(library_value(target_, Holds::kKey)), after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);
+    const Holds before(library_value(target_, Holds::kKey)),
+        after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);
     if (after.value() != before.value()) after.describe(entries);
     const auto carry = [&](auto table, const auto& arriving) {
       const auto old = table;
       table.take(arriving, moved);
       if (table != old) keyspace::describe(table, entries);
     };
-    carry(pairings_from(library_value(target_, kPairingsKey)), pairings_from(library_value(source_, kPairingsKey)));
+    carry(pairings_from(library_value(target_, kPairingsKey)),
+          pairings_from(library_value(source_, kPairingsKey)));
     carry(cursors_in(target_), cursors_in(source_));
 
     EntryWriter out(entries);

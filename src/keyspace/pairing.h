@@ -31,10 +31,10 @@ struct Pairing {
   Side peer;
   Role role = Role::kSource;
   Data data = Data::kPlaced;
-  Generation promised;    // The highest that it has been told of.
-  Generation generation;  // Of the promotion from which its data comes.
-  Generation handed;      // The last that it took with all of its peer's writes,
-  feed::Cursor handed_at;  // and its own place then.
+  Generation promised;           // The highest that it has been told of.
+  Generation generation;         // Of the promotion from which its data comes.
+  Generation handed;             // The last that it took with all of its peer's writes,
+  feed::Cursor handed_at;        // and its own place then.
   std::uint64_t lift = 0;        // What FENCE adds to the shard's epoch.
   std::uint64_t peer_token = 0;  // Roughly the highest fencing token of its peer.
 

@@ -94,7 +94,8 @@ void Checkup::publish(const Figures& node) {
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients = kind == "memory" || kind == "disk-full" || kind == "clients" ||
-                                 kind == "restore" || kind == "migration" || kind == "fence" || kind == "promotion";
+                                 kind == "restore" || kind == "migration" || kind == "fence" ||
+                                 kind == "promotion";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
   if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));

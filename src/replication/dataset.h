@@ -60,8 +60,8 @@ class LibraryImport {
 struct Withheld {
   SlotSet restoring;  // They are not moved either.
   SlotSet migrating;  // They may include slots that the shard does not own, and so may the next two.
-  SlotSet passive;  // They are a standby's, or have stopped for a promotion.
-  SlotSet uncopied;  // Those of them that hold no state of their source's.
+  SlotSet passive;    // They are a standby's, or have stopped for a promotion.
+  SlotSet uncopied;   // Those of them that hold no state of their source's.
 };
 
 // Whether a request for that slot, or with none for all that are `owned`, concerns any of `slots`.

@@ -12,8 +12,8 @@ enum class Gate {
   kDiskFailing,   // A write, while the log cannot be written.
   kRestoring,     // It would be open, but the slot, or one of the shard's, is only partly restored.
   kMigrating,     // The same, for a slot that a migration holds.
-  kStandby,  // The same, for a slot of a standby, or one that has stopped for a promotion.
-  kUncopied,  // A read of a standby's slot that holds no state of its source's.
+  kStandby,       // The same, for a slot of a standby, or one that has stopped for a promotion.
+  kUncopied,      // A read of a standby's slot that holds no state of its source's.
 };
 
 }  // namespace quorate::replication

@@ -73,7 +73,8 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
   if (slot ? withheld->restoring.contains(*slot) : !withheld->restoring.empty()) return Gate::kRestoring;
   const SlotSet& migrating = withheld->migrating;
   return (slot ? migrating.contains(*slot) : !(migrating & context_.view->slots).empty()) ? Gate::kMigrating
-                                                                                        : passive ? Gate::kStandby : Gate::kOpen;
+         : passive                                                                        ? Gate::kStandby
+                                                                                          : Gate::kOpen;
 }
 
 Gate Primary::admits(bool write, Instant now) const {
@@ -124,7 +125,9 @@ feed::Watermark Primary::watermark(Round first) const {
           stops ? view.slots - view.outgoing->slots : view.slots};
 }
 
-Offset Primary::committed() const { return std::min(context_.copy.stream().commit, context_.copy.commit_to_log()); }
+Offset Primary::committed() const {
+  return std::min(context_.copy.stream().commit, context_.copy.commit_to_log());
+}
 
 // Returns the oldest part of the stream to keep in memory for feeds. One that is further behind reads the
 // log.

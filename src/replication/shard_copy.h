@@ -78,8 +78,8 @@ class ShardCopy {
   // tenure has not ended.
   Offset request_sync();
   Offset synced() const;
-  // A primary's stream: its end, how much of it is committed and no lone write, and whether it has come through
-  // that place. They give zero or false unless it leads.
+  // A primary's stream: its end, how much of it is committed and no lone write, and whether it has come
+  // through that place. They give zero or false unless it leads.
   Position end() const;
   Offset committed() const;
   bool has_passed(Position place) const;

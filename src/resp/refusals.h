@@ -248,10 +248,14 @@ inline constexpr RefusalRow kRefusals[] = {
      "TRYAGAIN The command reads or sets a deadline, and this host's clock is unchecked; start another host, "
      "or see quorate trust-clock"},
     {kOverloaded, kConnection, Ran::kNo, Remedy::kRetry, "TRYAGAIN The shard is overloaded"},
-    {kStandbyWrite, kKeys, Ran::kNo, Remedy::kNone, "STANDBY This cluster is not the source, and refuses writes"},
-    {kStandbyRead, kKeys, Ran::kNo, Remedy::kNone, "STANDBY This cluster is not the source; send STALEREADS to read what may be old"},
-    {kUncopied, kKeys, Ran::kNo, Remedy::kRetry, "TRYAGAIN This standby has yet to copy that from its source"},
-    {kNothingWritten, kRequest, Ran::kNo, Remedy::kNone, "ERR This connection has written nothing; send WAITSTANDBY on the connection that wrote"},
+    {kStandbyWrite, kKeys, Ran::kNo, Remedy::kNone,
+     "STANDBY This cluster is not the source, and refuses writes"},
+    {kStandbyRead, kKeys, Ran::kNo, Remedy::kNone,
+     "STANDBY This cluster is not the source; send STALEREADS to read what may be old"},
+    {kUncopied, kKeys, Ran::kNo, Remedy::kRetry,
+     "TRYAGAIN This standby has yet to copy that from its source"},
+    {kNothingWritten, kRequest, Ran::kNo, Remedy::kNone,
+     "ERR This connection has written nothing; send WAITSTANDBY on the connection that wrote"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

@@ -17,8 +17,8 @@ struct Need {
   bool may_overtake = false;      // It adds no data, and shares no key with those that were refused for that.
   bool keeps_own_order = false;   // A gateway's read, whose reply it drops if that has overtaken a request.
   bool of_migration = false;      // It may run on slots that a migration holds.
-  bool may_be_stale = false;  // If it only reads, it may run on a standby.
-  bool in_any_role = false;  // It neither shows nor changes a key, so a standby runs it too.
+  bool may_be_stale = false;      // If it only reads, it may run on a standby.
+  bool in_any_role = false;       // It neither shows nor changes a key, so a standby runs it too.
 };
 
 struct Refusal {

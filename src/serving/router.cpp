@@ -79,7 +79,9 @@ bool Router::served_elsewhere(const Shard* shard) const {
 bool Router::has_moved(Slot slot) const { return slot < kSlotCount && served_elsewhere(owner(slot)); }
 
 Instant Router::hold_until(Gate gate, const Need& need, Instant now) {
-  if (!holding_ || cut_off() || gate == Gate::kRestoring || gate == Gate::kMigrating || gate == Gate::kStandby || gate == Gate::kUncopied) return now;
+  if (!holding_ || cut_off() || gate == Gate::kRestoring || gate == Gate::kMigrating ||
+      gate == Gate::kStandby || gate == Gate::kUncopied)
+    return now;
   if (gate == Gate::kWait) return kNever;
   if (gate != Gate::kNotMine) {
     writes_barred_since_ = std::min(writes_barred_since_, now);

@@ -88,7 +88,7 @@ def test_a_stale_read_deletes_no_key(pair):
 @pytest.mark.parametrize("through", ["node", "gateway"])
 def test_waitstandby_covers_a_replayed_reply(pair, through):
     source, standby = pair
-    server = source.add_gateway(hold_time=2000) if through == "gateway" else source.primary()
+    server = source.add_gateway(hold_time=2) if through == "gateway" else source.primary()
     once = ("ONCE", "{a}:token", 600_000, "INCR", "{a}")
     standby.kill()
     assert server.call(*once) == 1

@@ -1,5 +1,6 @@
 """A standby through failovers, power cuts and resharding on both sides."""
 
+import os
 import subprocess
 from itertools import product
 
@@ -53,7 +54,7 @@ def test_confirmed_holds_outlive_faults_and_the_loss_of_a_region(make_cluster, f
 
 
 def test_a_standby_that_has_lost_its_place_is_copied_again(make_cluster):
-    source, standby = make_cluster(shards=1), make_cluster(shards=2, replicas=0)
+    source, standby = make_cluster(shards=1, compact_after="1mb"), make_cluster(shards=2, replicas=0)
     reader = standby.add_gateway()
     standby.run("standby", standby.address, "--of", source.address)
     with FareHolds(source.add_gateway()) as load:
@@ -61,6 +62,9 @@ def test_a_standby_that_has_lost_its_place_is_copied_again(make_cluster):
         load.wait_for_more()
         standby.kill()
         assert source.call("DEL", "deleted") == 1
+        for _ in range(30):
+            assert source.call("SET", "ballast", os.urandom(100_000).hex())
+        wait_until(lambda: all((node.dir / "snapshot").exists() for node in source.nodes), "compactions")
         for node in source.nodes:
             node.restart(empty=True)
             source.wait_healthy()
@@ -73,7 +77,7 @@ def test_a_standby_that_has_lost_its_place_is_copied_again(make_cluster):
 
         wait_until(is_confirming, "the new copy")
     assert all("copied from the source again" in node.log() for node in standby.nodes)
-    assert reader.call("DBSIZE") == 3 * RIDERS
+    assert reader.call("DBSIZE") == 3 * RIDERS + 1
 
 
 def test_interrupted_promotions_leave_at_most_one_writer(make_cluster):

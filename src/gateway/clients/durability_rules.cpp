@@ -1,5 +1,5 @@
-// WAIT, WAITAOF and WAITSTANDBY. They ask each shard that may hold a write of the client's, and give the least of each
-// count. A write that is in doubt, or that a recovery may have taken, makes the counts 0.
+// WAIT, WAITAOF and WAITSTANDBY. They ask each shard that may hold a write of the client's, and give the
+// least of each count. A write that is in doubt, or that a recovery may have taken, makes the counts 0.
 #include <algorithm>
 
 #include "gateway/clients/call.h"
@@ -11,13 +11,16 @@ namespace {
 using Counts = std::vector<std::int64_t>;
 
 WrittenShards::Where awaited_by(const Call& call) {
-  return call.command.has(commands::kInAnyRole) ? WrittenShards::kAtStandby : call.command.has(commands::kAwaitsDisks) ? WrittenShards::kOnDisk : WrittenShards::kInMemory;
+  return call.command.has(commands::kInAnyRole)     ? WrittenShards::kAtStandby
+         : call.command.has(commands::kAwaitsDisks) ? WrittenShards::kOnDisk
+                                                    : WrittenShards::kInMemory;
 }
 
 Counts wanted_by(const Call& call) {
   if (awaited_by(call) == WrittenShards::kAtStandby) return {1};
   Counts wanted;
-  for (std::size_t i = 1; i + 1 < call.size(); ++i) wanted.push_back(commands::parse_integer(call[i]).value_or(0));
+  for (std::size_t i = 1; i + 1 < call.size(); ++i)
+    wanted.push_back(commands::parse_integer(call[i]).value_or(0));
   return wanted;
 }
 
@@ -45,7 +48,9 @@ std::optional<Instant> deadline_of(const Call& call) {
 bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   Client& client = call.client;
   if (std::ranges::count(parts, kShardLostSlots) != 0) return false;
-  const auto is_unserved = [](std::string_view part) { return part.starts_with('-') && resp::worth_retrying(part.substr(1, part.size() - 3)); };
+  const auto is_unserved = [](std::string_view part) {
+    return part.starts_with('-') && resp::worth_retrying(part.substr(1, part.size() - 3));
+  };
   if (awaited_by(call) == WrittenShards::kAtStandby && std::ranges::any_of(parts, is_unserved))
     return call.reply.integer(0), true;
   if (write_first_error(parts, false, call.reply)) return true;
@@ -56,7 +61,8 @@ bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   bool enough = true;
   for (std::size_t i = 0; i < least.size(); ++i) enough &= least[i] >= wanted[i];
   if (client.doubted) client.written_shards.note_doubt();
-  const bool lost = client.written_shards.tell_of_loss(call.parts.map) || (awaited_by(call) == WrittenShards::kAtStandby && client.written_shards.doubted());
+  const bool lost = client.written_shards.tell_of_loss(call.parts.map) ||
+                    (awaited_by(call) == WrittenShards::kAtStandby && client.written_shards.doubted());
   if (std::exchange(client.doubted, false) || lost) {
     std::ranges::fill(least, 0);
   } else if (!enough && call.now < deadline && !client.input_ended) {
@@ -87,16 +93,14 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
     request.recovery = map[shard].recovery;
     request.expectation = {"SLOTS", request.slots.text(), std::to_string(*request.recovery)};
   }
-  call.send_all(requests,
-                [&client, &map, shards = std::move(shards), where = awaited_by(call)](
-                    std::span<const std::string> parts, resp::Writer& /*reply*/) {
-                  client.confirming->parts.emplace(parts.begin(), parts.end());
-                  for (std::size_t i = 0; i < parts.size(); ++i) {
-                    const Counts counts = counts_in(parts[i], where == WrittenShards::kOnDisk ? 2 : 1);
-                    if (counts.front() > 0)
-                      client.written_shards.note_confirmed(map, shards[i], where, counts.back());
-                  }
-                });
+  call.send_all(requests, [&client, &map, shards = std::move(shards), where = awaited_by(call)](
+                              std::span<const std::string> parts, resp::Writer& /*reply*/) {
+    client.confirming->parts.emplace(parts.begin(), parts.end());
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      const Counts counts = counts_in(parts[i], where == WrittenShards::kOnDisk ? 2 : 1);
+      if (counts.front() > 0) client.written_shards.note_confirmed(map, shards[i], where, counts.back());
+    }
+  });
   call.begin_waiting();
   call.put_off = true;
 }
@@ -105,7 +109,8 @@ void wait(Call& call) {
   Client& client = call.client;
   const ShardMap& map = call.parts.map;
   const WrittenShards& written = client.written_shards;
-  if (awaited_by(call) == WrittenShards::kAtStandby && !written.any() && !written.doubted() && !client.doubted)
+  if (awaited_by(call) == WrittenShards::kAtStandby && !written.any() && !written.doubted() &&
+      !client.doubted)
     return call.fail(text_of(resp::Reason::kNothingWritten));
   if (!client.confirming)
     client.confirming =
@@ -113,8 +118,7 @@ void wait(Call& call) {
   const auto parts = std::exchange(client.confirming->parts, std::nullopt);
   if (parts && answer(call, *parts, client.confirming->deadline)) return client.confirming.reset();
 
-  std::vector<ShardIndex> shards =
-      client.written_shards.list(map, awaited_by(call), wanted_by(call).back());
+  std::vector<ShardIndex> shards = client.written_shards.list(map, awaited_by(call), wanted_by(call).back());
   if (shards.empty()) shards.push_back(map.home());
   const bool placed = std::ranges::none_of(
       shards, [&](ShardIndex shard) { return shard == kNoShard || map.slots_of(shard).empty(); });
@@ -126,7 +130,7 @@ void wait(Call& call) {
 
 constexpr Rule kDurabilityRules[] = {{"wait", wait, Rule::kAfterOthers},
                                      {"waitaof", wait, Rule::kAfterOthers},
-{"waitstandby", wait, Rule::kAfterOthers}};
+                                     {"waitstandby", wait, Rule::kAfterOthers}};
 
 }  // namespace
 

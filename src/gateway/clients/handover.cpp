@@ -161,7 +161,7 @@ bool Handover::try_to_pass(Client& client, Instant now) {
                                 .doubted = client.doubted,
                                 .order = client.order.summary(parts_.map),
                                 .next_ticket = client.replies.next_ticket(),
- .stale_reads = client.stale_reads};
+                                .stale_reads = client.stale_reads};
   if (client.login) traveller.login = {client.login->user, client.login->password};
   send(traveller, std::exchange(client.socket, nullptr));
   ++parts_.dialler.stats.clients_passed_on;

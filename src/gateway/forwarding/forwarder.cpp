@@ -43,7 +43,8 @@ Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory
 
 void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol) {
   QUORATE_CHECK(origin.requests() == 0);
-  Profile* const old = std::exchange(origin.profile, login ? &pool_.join(login, protocol, origin.stale_reads) : nullptr);
+  Profile* const old =
+      std::exchange(origin.profile, login ? &pool_.join(login, protocol, origin.stale_reads) : nullptr);
   if (old == nullptr) return formers_.adopt(origin);
   formers_.note_new_login(origin, *old);
   LinkPool::leave(*old);

@@ -99,8 +99,9 @@ bool NodeLinks::uses_bypass(Instant now) const {
 }
 
 Profile& LinkPool::join(const std::shared_ptr<Login>& login, resp::Protocol protocol, bool stale_reads) {
-  auto profile = std::ranges::find_if(
-      profiles_, [&](const Profile& each) { return each.login == login && each.protocol == protocol && each.stale_reads == stale_reads; });
+  auto profile = std::ranges::find_if(profiles_, [&](const Profile& each) {
+    return each.login == login && each.protocol == protocol && each.stale_reads == stale_reads;
+  });
   if (profile == profiles_.end()) profile = profiles_.insert(profile, {login, protocol, stale_reads});
   ++profile->clients;
   profile->used_at = dialler_.host.now();

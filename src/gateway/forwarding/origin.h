@@ -71,7 +71,7 @@ class Origin {
   bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.
   std::optional<Slot> held_back;  // The slot of a command that waits for its requests to end.
   bool eager = false;             // Its latest input came right after the one before.
-  bool stale_reads = false;  // It has sent STALEREADS. Forwarder::assign() makes that count.
+  bool stale_reads = false;       // It has sent STALEREADS. Forwarder::assign() makes that count.
   bool is_internal = false;       // It is no client.
 
  protected:

@@ -61,8 +61,8 @@ WrittenShards::Summary WrittenShards::summary(const ShardMap& map) {
     const Written& written = shards_[shard];
     if (written == Written()) continue;
     if (const SlotSet slots = map.slots_of(shard) | moving; !slots.empty())
-      summary.parts.push_back(
-          {slots.text(), written.replicas[0], written.replicas[1], written.unsynced_since, shard == last_, written.replicas[kAtStandby]});
+      summary.parts.push_back({slots.text(), written.replicas[0], written.replicas[1], written.unsynced_since,
+                               shard == last_, written.replicas[kAtStandby]});
   }
   return summary;
 }

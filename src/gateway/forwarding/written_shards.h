@@ -51,8 +51,8 @@ class WrittenShards {
     void include(const Written& other);
     friend bool operator==(const Written&, const Written&) = default;
 
-    // The replicas that are known to have all of its writes there: in memory, on disk and at the standby. -1 if none has
-    // been asked.
+    // The replicas that are known to have all of its writes there: in memory, on disk and at the standby. -1
+    // if none has been asked.
     std::array<std::int64_t, 3> replicas{INT64_MAX, INT64_MAX, INT64_MAX};
     std::int64_t unsynced_since = kAllSynced;  // An epoch.
   };

@@ -183,8 +183,8 @@ inline Verdict Checks::check_coverage(const Offer& offer) {
                  .may_overtake = may_overtake(offer),
                  .keeps_own_order = client.gateway && offer.need.access == commands::Access::kRead,
                  .of_migration = client.is_of_migration(),
- .may_be_stale = client.stale_reads || offer.need.access == commands::Access::kRoute,
- .in_any_role = offer.has(commands::kInAnyRole)};
+                 .may_be_stale = client.stale_reads || offer.need.access == commands::Access::kRoute,
+                 .in_any_role = offer.has(commands::kInAnyRole)};
   const serving::Decision decision = service_.admit(client, client.need, offer.now);
   if (std::holds_alternative<serving::Run>(decision)) [[likely]]
     return Run{};

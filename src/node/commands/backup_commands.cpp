@@ -39,7 +39,8 @@ constexpr std::string_view kDropEffect("\x01\0", 2);
 const SlotSet& owned_slots(const Call& call) { return backup_parts(call).replica.view()->slots; }
 
 bool refuse_if_withheld(Call& call) {
-  if (const replication::Withheld* const all = call.db.withheld(); all && !(all->uncopied & owned_slots(call)).empty())
+  if (const replication::Withheld* const all = call.db.withheld();
+      all && !(all->uncopied & owned_slots(call)).empty())
     return call.fail(text_of(resp::Reason::kUncopied)), true;
   const SlotSet& restoring = call.db.holds().withheld().restoring;
   const SlotSet& migrating = call.db.holds().withheld().migrating;

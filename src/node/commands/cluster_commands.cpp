@@ -157,7 +157,8 @@ void fence(Call& call) {
   const auto& parts = cluster_parts(call);
   call.reply.array(2);
   call.reply.bulk(parts.folder.id().hex());
-  call.reply.integer(static_cast<std::int64_t>(parts.replica.view()->epoch.value + call.db.pairings().at(call.slot).lift));
+  call.reply.integer(
+      static_cast<std::int64_t>(parts.replica.view()->epoch.value + call.db.pairings().at(call.slot).lift));
 }
 
 constexpr Group kClusterGroup = Group::kCluster;

@@ -122,7 +122,8 @@ commands::Family standby_commands();
 inline std::vector<commands::Family> server_families() {
   return {admin_commands(),   backup_commands(),     client_commands(),  cluster_commands(),
           config_commands(),  durability_commands(), gateway_commands(), info_commands(),
-          latency_commands(), live_commands(),       size_commands(),    slot_stats_commands(), standby_commands()};
+          latency_commands(), live_commands(),       size_commands(),    slot_stats_commands(),
+          standby_commands()};
 }
 
 inline const FamilyParts& families_of(const commands::Call& call) {

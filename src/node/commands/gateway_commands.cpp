@@ -90,7 +90,8 @@ constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
     {"gateway|epoch", 2, kGatewayFlags, Group::kConnection, kNoKeys, epoch, "",
      "For gateways: gives the epoch of this node's shard, which is confirmed if it is tagged as a write."},
-    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH] [LEVEL level [STALEREADS]]",
+    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello,
+     "id [WATCH] [LEVEL level [STALEREADS]]",
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},

@@ -30,8 +30,8 @@ void waitstandby(Call& call) {
   if (!client.written.any() && !client.doubted && !client.written.doubted)
     return call.fail(text_of(resp::Reason::kNothingWritten));
   answer_when(call,
-              [&keeper = keeper_of(call), &client, deadline = *deadline](resp::Writer& reply,
-                                                                         Instant now) -> std::optional<Instant> {
+              [&keeper = keeper_of(call), &client, deadline = *deadline](
+                  resp::Writer& reply, Instant now) -> std::optional<Instant> {
                 client.written.doubted |= std::exchange(client.doubted, false);
                 const std::optional<bool> confirmed = keeper.confirms(client.written);
                 if (!confirmed && now < deadline) return deadline;
@@ -59,7 +59,8 @@ void administer_standby(Call& call) {
     return call.fail("ERR A standby needs protocol level 3; upgrade every node first");
   if (call.size() == 3 && call.is(2, "report")) return call.reply.bulk(encoded(keeper_of(call).report()));
   if (call.size() == 4 && call.is(2, "step")) return take_standby_step(call);
-  if (call.size() == 3 && call.is(2, "contact")) return call.reply.integer(keeper_of(call).has_contact() ? 1 : 0);
+  if (call.size() == 3 && call.is(2, "contact"))
+    return call.reply.integer(keeper_of(call).has_contact() ? 1 : 0);
   if (call.size() != 5 || !call.is(2, "contact")) return call.fail(kSyntaxError);
   const auto version = parse_decimal<std::uint64_t>(call[3]);
   const auto contact = decoded<standby::Contact>(call[4]);
@@ -83,7 +84,8 @@ void serve_peer(Call& call) {
   standby::PairKeeper& keeper = keeper_of(call);
   if (slot_asked_by(call.args)) return call.reply.bulk(encoded(keeper.report()));
   if (call.size() == 5 && call.is(2, "feed")) {
-    if (call[4] != std::to_string(keeper.side().value)) return call.fail("ERR This node is in another cluster");
+    if (call[4] != std::to_string(keeper.side().value))
+      return call.fail("ERR This node is in another cluster");
     return export_feed(call, call[3]);
   }
   const auto receipt =
@@ -99,8 +101,9 @@ void peer_needs(Executor&, const Session&, Args args, Need& need) {
 
 constexpr Flags kPairFlags = kNoMulti | kAdmin | kInAnyRole;
 constexpr Command kStandbyCommands[] = {
-    {"waitstandby", 2, kBlocking | kNoMulti | kNoScript | kInAnyRole, Group::kConnection, kNoKeys, waitstandby,
-     "timeout", "Gives 1 once the standby cluster has committed all of this connection's writes, or else 0.",
+    {"waitstandby", 2, kBlocking | kNoMulti | kNoScript | kInAnyRole, Group::kConnection, kNoKeys,
+     waitstandby, "timeout",
+     "Gives 1 once the standby cluster has committed all of this connection's writes, or else 0.",
      waitstandby_needs},
     {"quorate|standby", -3, kPairFlags | kSecret, Group::kCluster, kNoKeys, administer_standby,
      "REPORT | STEP step | CONTACT [version contact]",

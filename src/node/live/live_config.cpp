@@ -56,7 +56,11 @@ std::string removals_among(commands::Args rules, const commands::User* outcome) 
 }
 
 std::string title_of(const SharedValue& shared) {
-  return fmt::format("{} {}", shared.kind == Kind::kUser ? "user" : shared.kind == Kind::kContact ? "contact" : "setting", shared.name);
+  return fmt::format("{} {}",
+                     shared.kind == Kind::kUser      ? "user"
+                     : shared.kind == Kind::kContact ? "contact"
+                                                     : "setting",
+                     shared.name);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "node/reads/lister.h"
 
-#include "commands/parts.h"
 #include <fmt/core.h>
+#include "commands/parts.h"
 
 #include "commands/listing.h"
 #include "commands/parts.h"
@@ -24,8 +24,8 @@ bool Lister::applies_to(const Connection& client, const commands::Prepared& requ
   const bool only_listens = client.subscriptions && client.protocol == resp::Protocol::kResp2;
   return settings_.scan_moved_slots && router_.routing().level >= kThirdProtocolLevel &&
          request.fault == commands::Prepared::Fault::kNone && request.tag == nullptr &&
-         client.authenticated && !client.gateway && !client.is_of_migration() && !client.in_multi && !executor_.parts().db.is_passive() &&
-         !only_listens && executor_.permits(client, request) &&
+         client.authenticated && !client.gateway && !client.is_of_migration() && !client.in_multi &&
+         !executor_.parts().db.is_passive() && !only_listens && executor_.permits(client, request) &&
          executor_.host().stand_in_error(client).empty();
 }
 

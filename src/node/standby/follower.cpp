@@ -145,7 +145,8 @@ void Follower::write_group() {
       stored.take(keyspace::cursors_in(data_.store()), incoming->slots - slots_);
     keyspace::describe(stored, group_);
     Pairings pairings = data_.pairings();
-    for (auto [some, pairing] : pairings.of(cursors_.where([](const auto& at) { return at.has_value(); }))) {
+    const SlotSet placed = cursors_.where([](const auto& cursor) { return cursor.has_value(); });
+    for (auto [some, pairing] : pairings.of(placed)) {
       pairing.data = Pairing::Data::kPlaced;
       pairings.set(some, pairing);
     }

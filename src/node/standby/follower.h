@@ -56,7 +56,7 @@ class Follower final : feed::Reader::Host {
   Address sender_;  // Of the frame that is being read.
 
   Cursors cursors_;
-  SlotSet unasked_;  // They need a copy.
+  SlotSet unasked_;    // They need a copy.
   SlotSet unemptied_;  // Their first copy has been asked for, and none of it has come.
   Instant ask_at_{};
   Staged staged_;

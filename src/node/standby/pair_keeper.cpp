@@ -94,7 +94,8 @@ bool PairKeeper::has_contact() const {
 }
 
 void PairKeeper::set_contact(const Contact& contact, std::uint64_t version) {
-  parts_.shared.merge({node::SharedValue::Kind::kContact, std::string(kContactName), version, encoded(contact)});
+  parts_.shared.merge(
+      {node::SharedValue::Kind::kContact, std::string(kContactName), version, encoded(contact)});
 }
 
 std::string_view PairKeeper::take(const Step& step) {
@@ -157,7 +158,8 @@ void PairKeeper::note(const Receipt& receipt) {
 }
 
 std::optional<bool> PairKeeper::confirms(const Written& written) const {
-  if (written.doubted || written.elsewhere || written.shard != shard_ || !parts_.replica.has_passed(written.last))
+  if (written.doubted || written.elsewhere || written.shard != shard_ ||
+      !parts_.replica.has_passed(written.last))
     return false;
   return receipts_.cover(written.first, written.last.offset) ? std::optional(true) : std::nullopt;
 }
@@ -173,8 +175,9 @@ std::optional<Summary> PairKeeper::summary() const {
   if (stopped) {
     summary.problem = "has stopped for a promotion; finish that with quorate promote, or see quorate standby";
   } else if (std::min(summary.lag.value_or(Duration::max()), os::now() - led_since_) > kLagWorthAnAlarm) {
-    summary.problem = standing_by_.empty() ? "leads a shard whose standby is over 5 s behind, or has no copy"
-                                           : "leads a shard that is over 5 s behind its source, or has no copy";
+    summary.problem = standing_by_.empty()
+                          ? "leads a shard whose standby is over 5 s behind, or has no copy"
+                          : "leads a shard that is over 5 s behind its source, or has no copy";
   }
   return summary;
 }
@@ -193,7 +196,8 @@ Report PairKeeper::report() {
   report.cursors.take(keyspace::cursors_in(parts_.data.store()), slots_);
   for (const auto& row : pairings_.of(slots_))
     report.token = std::max(report.token, parts_.replica.view()->epoch.value + row.value.lift);
-  if (const std::optional<Summary> shown = summary(); shown && shown->lag) report.lag_ms = to_millis(*shown->lag);
+  if (const std::optional<Summary> shown = summary(); shown && shown->lag)
+    report.lag_ms = to_millis(*shown->lag);
   return report;
 }
 

@@ -9,7 +9,8 @@ constexpr std::size_t kMostDeparted = 64;
 
 void Receipts::follow(const SlotSet& owned, Offset committed) {
   if (owned != owned_) {
-    if (SlotSet left = owned_ - owned; least(left) < committed_) departed_.push_back({std::move(left), committed_});
+    if (SlotSet left = owned_ - owned; least(left) < committed_)
+      departed_.push_back({std::move(left), committed_});
     for (; departed_.size() > kMostDeparted; departed_.pop_front()) forgotten_ = departed_.front().end;
     owned_reach_ = least(owned_ = owned);
   }

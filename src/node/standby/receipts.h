@@ -13,7 +13,7 @@ class Receipts {
   // Call it often. Slots that leave had all of their writes committed at the call before.
   void follow(const SlotSet& owned, Offset committed);
   void note(const SlotSet& slots, const feed::Cursor& cursor);  // Its place is in this shard's stream.
-  void forget() { reached_ = {}, owned_reach_ = {}; }  // The standby is another one now.
+  void forget() { reached_ = {}, owned_reach_ = {}; }           // The standby is another one now.
 
   // Whether the standby has every write that ended from `first` to `last`, whatever its slot.
   bool cover(Offset first, Offset last) const;

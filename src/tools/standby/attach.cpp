@@ -26,11 +26,13 @@ void introduce(Region& visitor, Region& host) {
   for (std::size_t i = 0; i < count; ++i) contact.nodes.push_back(all[i * all.size() / count]);
 
   tools::EveryNode hosts(tools::Session(host.address(), host.access()));
-  tools::share_user(hosts,
-                    {.name = std::string(kPeerUser), .rules = {"reset", "on", ">" + contact.password, "+quorate|peer"}},
-                    host.access());
+  tools::share_user(
+      hosts,
+      {.name = std::string(kPeerUser), .rules = {"reset", "on", ">" + contact.password, "+quorate|peer"}},
+      host.access());
   tools::EveryNode visitors(tools::Session(visitor.address(), visitor.access()));
-  if (visitors.ask({"QUORATE", "STANDBY", "CONTACT", std::to_string(os::unix_micros()), encoded(contact)}) == 0)
+  if (visitors.ask({"QUORATE", "STANDBY", "CONTACT", std::to_string(os::unix_micros()), encoded(contact)}) ==
+      0)
     throw std::runtime_error("no node has taken the other side's addresses:" + visitors.troubles());
 }
 
@@ -40,18 +42,21 @@ void await_catch_up(Region& standby, Region& source) {
   for (;; std::this_thread::sleep_for(kLookAtCopyEvery)) {
     const Survey survey = standby.survey();
     if (survey.any(&Pairing::is_source)) throw std::runtime_error("the standby has been promoted meanwhile");
-    const std::size_t copied =
-        survey.pairings
-            .where([](const Pairing& slot) { return slot.is_standby() && slot.data == Pairing::Data::kPlaced; })
-            .size();
-    if (copied == kSlotCount && survey.lags_under(kCaughtUpWithin) && source.survey().lags_under(kCaughtUpWithin)) {
-      return fmt::print("{} is a standby of {}. It has {} keys, and is {} ms behind.\n", standby.address().text(),
-                        source.address().text(), survey.keys, *survey.lag_ms);
+    const std::size_t copied = survey.pairings
+                                   .where([](const Pairing& slot) {
+                                     return slot.is_standby() && slot.data == Pairing::Data::kPlaced;
+                                   })
+                                   .size();
+    if (copied == kSlotCount && survey.lags_under(kCaughtUpWithin) &&
+        source.survey().lags_under(kCaughtUpWithin)) {
+      return fmt::print("{} is a standby of {}. It has {} keys, and is {} ms behind.\n",
+                        standby.address().text(), source.address().text(), survey.keys, *survey.lag_ms);
     }
     const Instant now = os::now();
     if (std::exchange(progress, {copied, survey.keys}) != std::tuple(copied, survey.keys)) moved_at = now;
     if (now > moved_at + kLongestStandstill)
-      throw std::runtime_error("the standby is not catching up, though its nodes go on trying. " + survey.trouble);
+      throw std::runtime_error("the standby is not catching up, though its nodes go on trying. " +
+                               survey.trouble);
     if (now < shown_at + kShowCopyEvery) continue;
     fmt::print("{} keys; {} of {} slots are copied. {}\n", survey.keys, copied, kSlotCount,
                moved_at < shown_at + kLookAtCopyEvery ? survey.trouble : "");
@@ -85,8 +90,10 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
     throw std::runtime_error(fmt::format("{} is not a source; see quorate promote", source_name));
   if (own.keys != 0 && !own.any([&](const Pairing& slot) { return slot.peer == theirs.side; }))
     throw std::runtime_error(fmt::format("a new standby must be empty, and {} has {} keys", name, own.keys));
-  if (turns && own.any([&](const Pairing& slot) { return !slot.is_standby() && slot.generation >= generation; }))
-    throw std::runtime_error(fmt::format("{} was promoted after {}, so swap the two addresses", name, source_name));
+  if (turns &&
+      own.any([&](const Pairing& slot) { return !slot.is_standby() && slot.generation >= generation; }))
+    throw std::runtime_error(
+        fmt::format("{} was promoted after {}, so swap the two addresses", name, source_name));
   if (theirs.any([&](const Pairing& slot) { return slot.peer && slot.peer != own.side; }))
     confirm(fmt::format("{} has another standby, which must never be promoted after this.", source_name));
 
@@ -94,7 +101,8 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
   introduce(source, standby);
   if (turns) {
     const Generation promise = std::max(generation, own.highest(&Pairing::promised));
-    set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors, folder);
+    set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors,
+              folder);
     standby.take({Step::Kind::kTurn, own.side, theirs.side, generation, theirs.token});
   }
   standby.take({Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token});

@@ -115,7 +115,8 @@ void promote(Region& target, const client::Access& other_access,
     if (own.all(&Pairing::is_source))
       return fmt::print("{} is a source already. As for the other side: {}\n", name, error.what());
     if (!confirm_force || error.lasting) {
-      throw std::runtime_error(fmt::format("the source cannot hand over, so nothing was changed: {}{}", error.what(),
+      throw std::runtime_error(fmt::format("the source cannot hand over, so nothing was changed: {}{}",
+                                           error.what(),
                                            error.lasting ? "" : ". If it is gone, add --source-gone"));
     }
     fmt::print("The source cannot hand over: {}\n", error.what());
@@ -130,9 +131,9 @@ void promote(Region& target, const client::Access& other_access,
     fmt::print("{} is now the source, and {} its standby. Writes stopped for {} ms.\n", name,
                other->address().text(), to_millis(stop));
   } catch (const client::Error& error) {
-    throw std::runtime_error(
-        fmt::format("{}. Nothing is lost, but writes may have stopped. Run quorate promote again, for {} or for {}",
-                    error.what(), name, other->address().text()));
+    throw std::runtime_error(fmt::format(
+        "{}. Nothing is lost, but writes may have stopped. Run quorate promote again, for {} or for {}",
+        error.what(), name, other->address().text()));
   }
 }
 

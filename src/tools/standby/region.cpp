@@ -25,7 +25,8 @@ void Survey::add(const Report& report) {
   drained = drained | report.drained;
   token = std::max(token, report.token);
   keys += report.keys;
-  if (!report.trouble.empty() && (!report.lag_ms || (lag_ms && report.lag_ms > lag_ms))) trouble = report.trouble;
+  if (!report.trouble.empty() && (!report.lag_ms || (lag_ms && report.lag_ms > lag_ms)))
+    trouble = report.trouble;
   lag_ms = lag_ms && report.lag_ms ? std::max(lag_ms, report.lag_ms) : std::nullopt;
   if (!report.peer_nodes.empty()) peer_nodes = report.peer_nodes;
 }

@@ -11,7 +11,9 @@ namespace quorate::standby {
 
 // What the primaries of all slots have answered.
 struct Survey {
-  bool all(const std::function<bool(const Pairing&)>& test) const { return pairings.where(test) == SlotSet::all(); }
+  bool all(const std::function<bool(const Pairing&)>& test) const {
+    return pairings.where(test) == SlotSet::all();
+  }
   bool any(const std::function<bool(const Pairing&)>& test) const { return !pairings.where(test).empty(); }
   template <typename Value>
   Value highest(Value Pairing::*field) const {

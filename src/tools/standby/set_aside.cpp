@@ -39,7 +39,8 @@ std::optional<std::set<std::string>> keys_changed_since(const Region& former, co
       if (!keyspace::visit_effects(run.entries, note)) end(false);
     }
     const auto is_reached = [&](const feed::Place& last) {
-      return batch.cursor && last.shard == batch.cursor->place.shard && last.position <= batch.cursor->place.position;
+      return batch.cursor && last.shard == batch.cursor->place.shard &&
+             last.position <= batch.cursor->place.position;
     };
     if ((left = left - stopped.ends.where(is_reached, batch.slots)).empty()) end(true);
   };
@@ -47,7 +48,8 @@ std::optional<std::set<std::string>> keys_changed_since(const Region& former, co
     std::future<bool> is_whole = outcome.get_future();
     const tools::FeedClient feed({.seeds = former.nodes()}, former.access(), parts,
                                  {take, [&](const feed::Loss&) { end(false); }, [](const std::string&) {}});
-    if (is_whole.wait_for(kLongestReading) != std::future_status::ready || !is_whole.get()) return std::nullopt;
+    if (is_whole.wait_for(kLongestReading) != std::future_status::ready || !is_whole.get())
+      return std::nullopt;
   }
   return keys;
 }

@@ -7,8 +7,8 @@
 
 namespace quorate::standby {
 
-// Makes `folder` a backup of the stopped cluster. If its logs reach back to where the other side `parted`, the
-// folder also lists the keys that have changed since. Throws std::runtime_error.
+// Makes `folder` a backup of the stopped cluster. If its logs reach back to where the other side `parted`,
+// the folder also lists the keys that have changed since. Throws std::runtime_error.
 void set_aside(const Region& former, const Survey& stopped, const Cursors& parted,
                const std::filesystem::path& folder);
 
