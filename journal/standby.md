@@ -1,4 +1,4 @@
-# A standby cluster: the design
+# A standby cluster
 
 [The design page](../docs/dev/design-standby.md) has the rules. They were modelled before any code was written.
 
@@ -24,3 +24,17 @@ target, and up to 150 acknowledged holds were missing. The follower could not re
 | Raise the standby's real ballot numbers, as a recovery does | A jump by a million means a cold renewal to `ColdStart` and to `Roll::vouches_for`. A lift touches no ballot. The price is that `CLUSTER NODES` shows each cluster's own epochs |
 | Repair only the keys that the old source alone wrote | It would make turning round much cheaper, and can be added. The full copy is needed anyway for a log that is gone |
 
+## First figures
+
+These are from one run of `bench/standby`: one shard of three copies on each side, at 11,000 ops/s. All of it shared three cores of a very busy machine, so the costs are rough.
+A TCP relay adds 30 ms each way, so there is no loss, and TCP's window is never the limit.
+
+| Measure | Result |
+| --- | --- |
+| `WAITSTANDBY` at p99, at a node and at a gateway | 74 ms; 79 ms |
+| Lag at p99, at the standby and at the source | 44 ms; 81 ms |
+| From killing a primary to a usual wait, three times on the source and three on the standby | 0.37 to 0.39 s; 0.47 to 0.49 s |
+| Writes stop in a planned promotion, by the tool's own count, four times | 141 to 204 ms |
+| A forced promotion, with the source frozen | 1.04 s |
+| The source's usual p99 of writes, with the standby dead and then following | 7.62, 7.17 and 6.66 ms; 7.04, 7.87 and 7.36 ms |
+| Its primary's processor time in 6 s, likewise | 2.14, 2.36 and 2.16 s; 2.07, 2.14 and 2.14 s |
