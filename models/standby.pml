@@ -1,11 +1,12 @@
-/* Two clusters, of which one follows the other: promotion, confirmation and turning round (B1 to B8).
+/* Two clusters, of which one follows the other: promotion, confirmation and turning round (B1 to B9).
  *
  * A "part" is one slot on one side. Its shard is one reliable store, except that a standby's failover drops
  * what it has applied and not committed. Each run of `quorate promote` may stall for ever after any step, or
  * go on however late, so that covers interruptions, rival runs and requests that linger in the network.
  * A slot's data is a set of writes, and a place in a stream is the data that the slot had there.
  *
- * FORCED lets runs skip the other side, whether or not it is really gone. BREAK_* breaks a rule. */
+ * FORCED lets runs skip the other side, whether or not it is really gone. RECOVERIES is how often
+ * `quorate recover` may take writes from a source. BREAK_* breaks a rule. */
 #include "common.h"
 
 #ifndef SLOTS
@@ -21,6 +22,10 @@
 #endif
 #ifndef WRITES
 #define WRITES 2
+#endif
+
+#ifndef RECOVERIES
+#define RECOVERIES 0
 #endif
 
 #define SIDE(p)    ((p) & 1)
@@ -48,13 +53,18 @@ byte applied[PARTS] = NONE;   /* a batch that it has yet to commit */
 byte receipt[PARTS] = NONE;   /* the last one that was sent to this part */
 byte saved_in[PARTS], saved_for[PARTS];  /* `quorate standby`: both generations as it set the writes aside */
 
+/* A lineage counts a source's recoveries. */
+byte lineage[PARTS], batch_lineage[PARTS], handed_lineage[PARTS], recoveries;
+byte followed[PARTS];         /* the lineage of a standby's cursor, or the one that an operator accepted */
+byte halted, given_up;        /* parts, and the writes that recoveries took */
+
 /* The runs of `quorate promote`. */
 byte runs, number[RUNS], target[RUNS], stopped[RUNS], ready[RUNS], forced;
 
 byte writes, written[SLOTS], late, confirmed, aside;
 
 hidden byte one_writer, loses_nothing, confirmed_is_kept, old_side_unconfirmed, once_at_source, set_aside,
-            stops_on_meeting;
+            stops_on_meeting, outlives_recovery;
 hidden byte i, top, writers;
 
 inline check_all() {
@@ -64,11 +74,12 @@ inline check_all() {
 #ifdef LIMIT_FORCED
     CHECK(loses_nothing, role[i] != SOURCE || SUB(written[SLOT(i)], data[i]));
 #else
-    CHECK(loses_nothing, forced || role[i] != SOURCE || SUB(written[SLOT(i)], data[i]));
+    CHECK(loses_nothing, forced || role[i] != SOURCE || SUB(written[SLOT(i)], data[i] | given_up));
 #endif
-    CHECK(confirmed_is_kept, role[i] != SOURCE || SUB(confirmed & written[SLOT(i)], data[i]));
+    CHECK(confirmed_is_kept, role[i] != SOURCE || SUB(confirmed & written[SLOT(i)], data[i] | given_up));
+    CHECK(outlives_recovery, SUB(confirmed & given_up & written[SLOT(i)], data[i] | data[PEER(i)] | aside));
     CHECK(once_at_source, cursor[i] == NONE || data[i] == cursor[i]);
-    CHECK(set_aside, SUB(written[SLOT(i)], data[i] | data[PEER(i)] | aside))
+    CHECK(set_aside, SUB(written[SLOT(i)], data[i] | data[PEER(i)] | aside | given_up))
   }
   CHECK(one_writer, forced || writers != 3)
 }
@@ -90,11 +101,34 @@ inline write(p) {
 #define FOLLOWS(p) (role[p] == STANDBY)
 #endif
 
-inline feed(p) { d_step { FOLLOWS(p) && batch[p] == NONE && cursor[p] != data[PEER(p)]; batch[p] = data[PEER(p)] } }
+/* A feed goes on only from a place that is still in the source's stream. */
+#define IS_THERE(p, place) ((place) == NONE || SUB(place, data[PEER(p)]) || !RECOVERIES)
+
+inline feed(p) {
+  d_step {
+    FOLLOWS(p) && !IN(p, halted) && batch[p] == NONE && cursor[p] != data[PEER(p)] &&
+    IS_THERE(p, cursor[p]) && IS_THERE(p, applied[p]);
+    batch[p] = data[PEER(p)]; batch_lineage[p] = lineage[PEER(p)]
+  }
+}
+
+#if defined(BREAK_B9_HALT) || defined(DRAFT_B9_AT_LOSS)
+#define MUST_HALT(p) false
+#else
+#define MUST_HALT(p) (cursor[p] == NONE && batch_lineage[p] != followed[p])
+#endif
+
+inline halt(p) {
+  d_step {
+    batch[p] != NONE && applied[p] == NONE && MUST_HALT(p); printf("> part %d halts\n", p);
+    halted = halted | BIT(p); batch[p] = NONE
+  }
+}
 
 inline apply(p) {
   d_step {
-    batch[p] != NONE && applied[p] == NONE; applied[p] = batch[p]; batch[p] = NONE;
+    batch[p] != NONE && applied[p] == NONE && !MUST_HALT(p);
+    applied[p] = batch[p]; batch[p] = NONE; followed[p] = batch_lineage[p];
 #ifdef BREAK_B2_ATOMIC  /* the cursor is committed ahead of its changes */
     cursor[p] = (cursor[p] == NONE -> NONE : applied[p]);
 #endif
@@ -122,6 +156,9 @@ inline fail_over(p) { d_step { batch[p] != NONE || applied[p] != NONE; batch[p] 
 inline lose_place(p) {
   d_step {
     cursor[p] != NONE && batch[p] == NONE && applied[p] == NONE; printf("> part %d needs a new copy\n", p);
+#ifdef DRAFT_B9_AT_LOSS  /* it looks for a recovery as it loses its place, and not as the copy ends */
+    halted = halted | (followed[p] != lineage[PEER(p)] -> BIT(p) : 0);
+#endif
     cursor[p] = NONE
   }
 }
@@ -225,10 +262,10 @@ inline take(r, p) {
 #else
     :: role[p] == STANDBY && !IN(r, forced) ->
 #endif
-       handed[p] = number[r]; handed_at[p] = data[p]
+       handed[p] = number[r]; handed_at[p] = data[p]; handed_lineage[p] = lineage[p]
     :: else
     fi;
-    role[p] = SOURCE; generation[p] = number[r]; cursor[p] = NONE; batch[p] = NONE;
+    role[p] = SOURCE; generation[p] = number[r]; cursor[p] = NONE; batch[p] = NONE; halted = halted & ~BIT(p);
     late = late & ~data[p]; check_all()
   }
 }
@@ -255,18 +292,26 @@ inline meet(p) {
 #define WAS_HANDED(p) (handed[PEER(p)] > generation[p])
 #endif
 
+#ifdef BREAK_B9_SWAP      /* it has been recovered since the hand-over */
+#define UNRECOVERED(p) true
+#else
+#define UNRECOVERED(p) (followed[PEER(p)] == lineage[p])
+#endif
+
 inline swap(p) {
   d_step {
-    role[p] == STOPPED && WAS_HANDED(p); printf("> part %d follows from the hand-over\n", p);
-    role[p] = STANDBY; generation[p] = handed[PEER(p)]; cursor[p] = handed_at[PEER(p)]; check_all()
+    role[p] == STOPPED && WAS_HANDED(p) && UNRECOVERED(p); printf("> part %d follows from the hand-over\n", p);
+    role[p] = STANDBY; generation[p] = handed[PEER(p)]; cursor[p] = handed_at[PEER(p)];
+    followed[p] = handed_lineage[PEER(p)]; check_all()
   }
 }
 
 inline save(p) {
   d_step {
-    forced && role[p] == STOPPED && role[PEER(p)] == SOURCE && generation[PEER(p)] > generation[p];
+    (forced || recoveries) && role[p] == STOPPED && role[PEER(p)] == SOURCE && generation[PEER(p)] > generation[p];
     printf("> the writes of part %d are set aside\n", p);
-    aside = aside | (data[p] & ~data[PEER(p)]); saved_in[p] = generation[p]; saved_for[p] = generation[PEER(p)]
+    aside = aside | (data[p] & ~data[PEER(p)]); saved_in[p] = generation[p]; saved_for[p] = generation[PEER(p)];
+    followed[p] = lineage[PEER(p)]
   }
 }
 
@@ -280,6 +325,26 @@ inline turn(p) {
   d_step {
     role[p] == STOPPED && IS_SAVED(p); printf("> part %d turns round\n", p);
     promise(p, saved_for[p]); role[p] = STANDBY; generation[p] = saved_for[p]; saved_in[p] = 0; saved_for[p] = 0
+  }
+}
+
+/* ---- quorate recover ---- */
+
+/* It takes any one write, but not from both sides. A later write has a new number, as a later tenure has. */
+inline recover(p, w) {
+  d_step {
+    recoveries < RECOVERIES && role[p] != STANDBY && IN(w, data[p] & ~given_up);
+    printf("> part %d is recovered without write %d\n", p, w);
+    recoveries++; lineage[p]++; data[p] = data[p] & ~BIT(w); given_up = given_up | BIT(w); receipt[p] = NONE; check_all()
+  }
+}
+inline recover_first(p) { recover(p, 0) }
+inline recover_second(p) { recover(p, 1) }
+
+inline resume(p) {
+  d_step {
+    IN(p, halted); printf("> an operator sets part %d aside, and lets it go on\n", p);
+    aside = aside | data[p]; followed[p] = lineage[PEER(p)]; halted = halted & ~BIT(p)
   }
 }
 
@@ -316,5 +381,11 @@ init {
   EACH(PARTS, swap)
   EACH(PARTS, save)
   EACH(PARTS, turn)
+#if RECOVERIES
+  EACH(PARTS, recover_first)
+  EACH(PARTS, recover_second)
+  EACH(PARTS, halt)
+  EACH(PARTS, resume)
+#endif
   od
 }

@@ -47,6 +47,13 @@ class SlotTable {
       rows_.push_back({slots, value});
     std::erase_if(rows_, [](const Row& row) { return row.slots.empty(); });
   }
+  template <typename Change>
+  void change(const SlotSet& slots, Change change) {
+    for (Row& row : of(slots)) {
+      change(row.value);
+      set(row.slots, row.value);
+    }
+  }
   void take(const SlotTable& other, const SlotSet& slots) {
     for (const Row& row : other.of(slots)) set(row.slots, row.value);
   }

@@ -23,6 +23,8 @@ struct RoutingUpdate;
 struct RoutingHead {
   ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
   std::uint64_t recovered_ms = 0;  // As in ClusterSide.
+  // The sum of the tenures that each shard's latest recovery began, with those of retired shards.
+  std::uint64_t recoveries = 0;
   Epoch current_epoch;
   ProtocolLevel level = kSecondProtocolLevel;
   bool isolated = false;        // This node has long heard from no other, so all of this may be old.
@@ -95,6 +97,12 @@ struct Routing : RoutingHead {
   const Shard* shard(ShardId id) const {
     const auto found = std::ranges::find(shards, id, &Shard::id);
     return found == shards.end() ? nullptr : &*found;
+  }
+  // `recoveries`, unless it may leave out the one that began this tenure, or counts one that has ended it.
+  std::optional<std::uint64_t> recoveries_in(ShardId id, Tenure tenure) const {
+    const Shard* const own = shard(id);
+    const bool fits = own != nullptr && own->epoch.value >= tenure.value && own->recovery <= tenure;
+    return fits ? std::optional(recoveries) : std::nullopt;
   }
   std::vector<const Shard*> updated_shards() const;
   void apply(RoutingUpdate update);

@@ -215,6 +215,9 @@ RoutingHead RoutingWriter::describe_head() const {
                    .barred = outlook_.barred,
                    .beyond_the_cut = outlook_.beyond_the_cut};
   if (map_.formed() && !settings_are_alike()) head.differing_settings = differing_settings(map_);
+  for (const Record& record : map_.records()) {
+    if (!record.revivals.empty()) head.recoveries += record.revivals.back().tenure.value;
+  }
   return head;
 }
 

@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <bitset>
+
 #include "commands/lua/engine.h"
+#include "keyspace/apply.h"
+#include "keyspace/message_effects.h"
 #include "resp/errors.h"
 
 namespace quorate::commands {
@@ -179,6 +183,20 @@ void Executor::Parts::listen() {
 void Executor::Parts::slots_rewritten(SlotTest rewritten) {
   transactions.fail_watches_in(rewritten);
   waiters.wake_in(rewritten);
+}
+
+void Executor::Parts::entries_applied(std::string_view entries) {
+  if (!listening) return;
+  std::bitset<kSlotCount> dropped;
+  keyspace::visit_effects(entries, [&](Slot slot, std::string_view key, keyspace::EffectCode code) {
+    if (slot == kLibrarySlot) return;
+    if (code == keyspace::kDropSlot) {
+      dropped.set(slot);
+    } else if (keyspace::concerns_a_key(code)) {
+      key_changed(slot, key);
+    }
+  });
+  if (dropped.any()) slots_rewritten([&](Slot slot) { return dropped[slot]; });
 }
 
 void Executor::Parts::key_changed(Slot slot, std::string_view key) {

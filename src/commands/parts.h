@@ -81,6 +81,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
 
   // For changes that were applied as entries, of which no listener hears: fails watches and wakes clients.
   void slots_rewritten(SlotTest rewritten);
+  void entries_applied(std::string_view entries);  // The same, for just the keys that they change.
   void publish(Message::Reach reach, std::string_view channel, std::string_view text) {
     messages.push_back({reach, std::string(channel), std::string(text), now});
     current.published_bytes += messages.back().bytes();

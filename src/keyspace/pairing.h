@@ -27,6 +27,7 @@ struct Pairing {
 
   bool is_source() const { return role == Role::kSource; }
   bool is_standby() const { return role == Role::kStandby; }
+  bool is_partial() const { return data == Data::kPartial; }
 
   Side peer;
   Role role = Role::kSource;
@@ -37,8 +38,11 @@ struct Pairing {
   feed::Cursor handed_at;        // and its own place then.
   std::uint64_t lift = 0;        // What FENCE adds to the shard's epoch.
   std::uint64_t peer_token = 0;  // Roughly the highest fencing token of its peer.
+  bool halted = false;  // A standby's. Its source has been recovered, and may lack some of its writes (B9).
+  feed::Lineage accepted;  // An operator has set its data aside, so a copy from this lineage may replace it.
 
-  QUORATE_FIELDS(peer, role, data, promised, generation, handed, handed_at, lift, peer_token)
+  QUORATE_FIELDS(peer, role, data, promised, generation, handed, handed_at, lift, peer_token, halted,
+                 accepted)
   friend bool operator==(const Pairing&, const Pairing&) = default;
 };
 

@@ -31,17 +31,19 @@ struct Step {
     kLead,  // A source takes the peer for its standby.
     kStop,
     kTake,
-    kSeize,  // As kTake, but the peer may have other writes.
-    kTurn,   // Stopped slots become the peer's standby, and are copied again.
+    kSeize,   // As kTake, but the peer may have other writes.
+    kTurn,    // Stopped slots become the peer's standby, and are copied again.
+    kResume,  // Halted slots are copied again.
   };
 
   Kind kind = Kind::kStop;
   Side own, peer;
   Generation generation;
   std::uint64_t peer_token = 0;
+  feed::Lineage peer_lineage;  // For kTurn and kResume.
 
-  QUORATE_FIELDS(kind, own, peer, generation, peer_token)
-  bool valid() const { return kind <= Kind::kTurn && peer && peer != own; }
+  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage)
+  bool valid() const { return kind <= Kind::kResume && peer && peer != own; }
 };
 
 // A primary's answer to a step or a question. It speaks only for `slots`.
@@ -57,8 +59,10 @@ struct Report {
   std::optional<std::uint64_t> lag_ms;
   std::vector<Address> peer_nodes;
   std::string trouble;
+  feed::Lineage lineage;
 
-  QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble)
+  QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble,
+                 lineage)
 };
 
 // The standby has committed these slots' changes up to the cursor (B4).
@@ -79,12 +83,16 @@ struct Scene {
 
 // Returns why the step is refused, or nothing.
 std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene);
-// What a slot does on seeing its peer's committed state.
-void meet(Pairing& slot, const Pairing& peer, std::uint64_t peer_token);
+// The slots that the peer last followed in this cluster's present lineage. `parted` are the peer's cursors.
+SlotSet unrecovered(const Cursors& parted, feed::Lineage own);
+// What these slots do on seeing their peer's committed state.
+void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side, feed::Lineage lineage,
+          const Report& peer);
+// B10: the pairing of a slot that a recovery has left with none. `usual` is that of the cluster's other
+// slots.
+Pairing paired_again(const Pairing& usual, bool is_empty);
 
 // The first generation from `least` on that belongs to that side (B6).
-constexpr Generation generation_for(Side own, Side peer, std::uint64_t least) {
-  return Generation(least + (least + (own > peer ? 1 : 0)) % 2);
-}
+Generation generation_for(Side own, Side peer, std::uint64_t least);
 
 }  // namespace quorate::standby

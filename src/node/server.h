@@ -122,7 +122,7 @@ class Server {
                        if (links_.use_secrets(secrets)) lapsed_links_.doubt_all();
                        bus_.use_secrets(secrets);
                      }};
-  standby::PairKeeper pair_keeper_{{data_, replica_, service_, executor_, live_.store},
+  standby::PairKeeper pair_keeper_{{data_, replica_, service_, executor_, live_.store, settings_},
                                    {loop_, resolver_, trust_}};
   os::ServiceManager service_manager_;
   std::optional<net::Listener> listener_;

@@ -26,7 +26,7 @@ std::optional<std::string_view> FeedService::refusal(const cluster::Routing& rou
 }
 
 FeedService::FeedService(const Router& router, replication::ShardCopy& replica, feed::Request request)
-    : router_(router), ready_{greeting_from(router.routing())} {
+    : router_(router), replica_(replica), ready_{greeting_from(router.routing())} {
   const ClusterId cluster = router.routing().cluster;
   std::erase_if(request.parts, [&](const feed::Part& part) {
     const bool recovered = part.cursor && part.cursor->cluster != cluster;
@@ -39,6 +39,10 @@ FeedService::FeedService(const Router& router, replication::ShardCopy& replica, 
 }
 
 bool FeedService::step(std::vector<feed::Frame>& frames, Instant now) {
+  if (const replication::View* const view = replica_.view(); sender_ && view != nullptr) {
+    if (const auto recoveries = router_.routing().recoveries_in(view->shard, view->tenure))
+      sender_->set_recoveries(*recoveries);
+  }
   const bool more = sender_ && sender_->step(ready_, now);
   // A primary that is cut off has probably been deposed, and would keep its reader from the next one.
   if (sender_ && (sender_->ended() || router_.cut_off())) sender_.reset();

@@ -23,6 +23,7 @@ class FeedService {
   feed::Frame directed(feed::Referral referral) const;
 
   const Router& router_;
+  const replication::ShardCopy& replica_;
   std::vector<feed::Frame> ready_;
   std::shared_ptr<feed::Sender> sender_;
 };

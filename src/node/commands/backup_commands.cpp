@@ -39,8 +39,11 @@ constexpr std::string_view kDropEffect("\x01\0", 2);
 const SlotSet& owned_slots(const Call& call) { return backup_parts(call).replica.view()->slots; }
 
 bool refuse_if_withheld(Call& call) {
+  // Halted slots are exported as they are, since they have to be set aside.
   if (const replication::Withheld* const all = call.db.withheld();
-      all && !(all->uncopied & owned_slots(call)).empty())
+      all && !((all->uncopied & owned_slots(call)) -
+               call.db.pairings().where(std::mem_fn(&keyspace::Pairing::halted)))
+                  .empty())
     return call.fail(text_of(resp::Reason::kUncopied)), true;
   const SlotSet& restoring = call.db.holds().withheld().restoring;
   const SlotSet& migrating = call.db.holds().withheld().migrating;

@@ -35,7 +35,8 @@ void waitstandby(Call& call) {
                 client.written.doubted |= std::exchange(client.doubted, false);
                 const std::optional<bool> confirmed = keeper.confirms(client.written);
                 if (!confirmed && now < deadline) return deadline;
-                reply.integer(confirmed.value_or(false) ? 1 : 0);
+                client.written.confirmed = confirmed.value_or(false);
+                reply.integer(client.written.confirmed ? 1 : 0);
                 return std::nullopt;
               });
 }
@@ -44,12 +45,36 @@ void waitstandby_needs(Executor&, const Session& session, Args, Need& need) {
   if (session.gateway) need.access = Access::kWrite;
 }
 
+std::string_view deed_of(standby::Step::Kind kind) {
+  using enum standby::Step::Kind;
+  switch (kind) {
+    case kJoin:
+      return "made this cluster a standby";
+    case kLead:
+      return "gave this cluster a standby";
+    case kStop:
+      return "prepared this cluster for a change of roles";
+    case kTake:
+      return "promoted this cluster";
+    case kSeize:
+      return "promoted this cluster without its source";
+    case kTurn:
+      return "made this former source a standby";
+    case kResume:
+      return "let this standby follow its recovered source";
+  }
+  return {};
+}
+
 void take_standby_step(Call& call) {
   const std::optional<standby::Step> step = decoded<standby::Step>(call[3]);
   if (!step) return call.fail(kSyntaxError);
+  const standby::Pairings before = call.db.pairings();
   if (const std::string_view refusal = keeper_of(call).take(*step); !refusal.empty())
     return call.fail(resp::Refusal(resp::Reason::kError, {refusal}).text);
   call.executor.parts().current.wrote = true;
+  if (call.db.pairings() != before)
+    recorder_of(call).record(cluster::EventKind::kPromote, deed_of(step->kind));
   call.reply.bulk(encoded(keeper_of(call).report()));
 }
 

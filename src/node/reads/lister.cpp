@@ -1,7 +1,6 @@
 #include "node/reads/lister.h"
 
 #include <fmt/core.h>
-#include "commands/parts.h"
 
 #include "commands/listing.h"
 #include "commands/parts.h"

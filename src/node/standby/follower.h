@@ -1,8 +1,10 @@
-// A standby primary's reading of its source. It is soft state: a new one goes on from the stored cursors. It
-// must end with its tenure, and whenever its slots or their role change (B2).
+// A standby primary's connections to its source, which feed a Mirror. It is soft state: a new one goes on
+// from the stored cursors. It must end with its tenure, and whenever its slots change their role or halt (B2,
+// B9).
 #pragma once
 
-#include "keyspace/keyspace.h"
+#include "commands/executor.h"
+#include "keyspace/mirror.h"
 #include "node/standby/peer_link.h"
 #include "replication/feed/reader.h"
 #include "replication/shard_copy.h"
@@ -11,29 +13,16 @@ namespace quorate::standby {
 
 class Follower final : feed::Reader::Host {
  public:
-  Follower(Dialling& dialling, keyspace::Keyspace& data, replication::ShardCopy& replica, Side own,
-           SlotSet slots);
+  Follower(Dialling& dialling, commands::Executor& executor, replication::ShardCopy& replica, Mirror mirror);
 
   // Applies what has come. Unless it may write, it leaves the source's connections unread.
   Instant tick(bool may_write, Instant now);
   void send_receipts(Instant now);
 
-  const SlotSet& slots() const { return slots_; }
-  const Cursors& cursors() const { return cursors_; }
+  const Mirror& mirror() const { return mirror_; }
   bool has_failed() const { return failed_; }
 
  private:
-  // A new copy of slots that keep their old state until it is whole (B3).
-  struct Staged {
-    SlotSet slots;
-    std::string entries;
-  };
-  struct Owed {
-    Offset after;  // It may leave once this shard has committed that far.
-    Address node;
-    Receipt receipt;
-  };
-
   void open(feed::LinkId link, const Address& node, const std::string& request) override;
   void close(feed::LinkId link) override { links_.erase(link); }
   void take(const feed::Batch& batch) override;
@@ -41,31 +30,21 @@ class Follower final : feed::Reader::Host {
 
   void read(feed::LinkId id, bool may_write);
   Instant ask_for_copies();
-  SlotSet next_to_stage() const;
   void write_group();
   void fail(std::string why);
 
   Dialling& dialling_;
-  keyspace::Keyspace& data_;
+  commands::Executor& executor_;
   replication::ShardCopy& replica_;
-  const Side own_;
-  const SlotSet slots_;
+  Mirror mirror_;
   feed::Reader reader_;
   std::map<feed::LinkId, PeerLink> links_;
-  Instant now_;
-  Address sender_;  // Of the frame that is being read.
-
-  Cursors cursors_;
-  SlotSet unasked_;    // They need a copy.
-  SlotSet unemptied_;  // Their first copy has been asked for, and none of it has come.
-  Instant ask_at_{};
-  Staged staged_;
-
-  std::string group_;  // Applied in this tick, and not yet in the stream.
-  bool advanced_ = false;
-  bool failed_ = false;
-  std::deque<Owed> owed_;
   std::map<Address, PeerLink> receipt_links_;
+  Instant now_;
+  Instant ask_at_{};
+  Address sender_;          // Of the link that is being read,
+  bool ends_link_ = false;  // and whether to give that link up.
+  bool failed_ = false;
 };
 
 }  // namespace quorate::standby

@@ -13,6 +13,9 @@ constexpr Duration kLookWhileStoppedEvery = 20ms;
 constexpr Duration kFollowAgainAfter = 10s;
 constexpr Duration kLagWorthAnAlarm = 5s;
 constexpr std::string_view kContactName = "peer";
+constexpr std::string_view kRoleName = "role";
+// A standby passes maxmemory by this part of it, so that it can follow a source that is just as full.
+constexpr std::uint64_t kMemoryLeewayDivisor = 8;
 
 std::string_view name_of(Pairing::Role role) {
   return role == Pairing::Role::kSource ? "source" : role == Pairing::Role::kStandby ? "standby" : "stopped";
@@ -27,8 +30,19 @@ bool PairKeeper::may_write(Instant now) const {
          replication::Gate::kOpen;
 }
 
+bool PairKeeper::has_room() const {
+  const std::uint64_t limit = parts_.settings.maxmemory;
+  return parts_.replica.shortage() == replication::Shortage::kNone &&
+         (limit == 0 || keyspace::Keyspace::used_bytes() <= limit + limit / kMemoryLeewayDivisor);
+}
+
+const node::SharedValue* PairKeeper::shared(std::string_view name) const {
+  return parts_.shared.values().find(node::SharedValue::Kind::kContact, name);
+}
+
 Instant PairKeeper::tick(Instant now) {
   follow_view();
+  restore_role(now);
   if (!peer_) return kNever;
   follow_contact();
   if (!dialling_.contact.valid()) return now + kLookEvery;
@@ -42,21 +56,23 @@ Instant PairKeeper::tick(Instant now) {
     follow_at_ = now + kFollowAgainAfter;
   }
   if (standing_by_.empty() || now < follow_at_) return lookout_->due();
-  if (!follower_) follower_.emplace(dialling_, parts_.data, parts_.replica, side(), standing_by_);
-  const bool has_room = parts_.replica.shortage() == replication::Shortage::kNone;
-  if (!has_room) dialling_.trouble = "this shard is short of memory or disk space";
-  return std::min(lookout_->due(), follower_->tick(has_room && may_write(now), now));
+  if (!follower_)
+    follower_.emplace(dialling_, parts_.executor, parts_.replica,
+                      Mirror(parts_.data, side(), standing_by_, {}));
+  if (!has_room()) dialling_.trouble = "this shard is short of memory or disk space";
+  return std::min(lookout_->due(), follower_->tick(has_room() && may_write(now), now));
 }
 
 void PairKeeper::settle(Instant now) {
   follow_view();
+  restore_role(now);
   if (follower_) follower_->send_receipts(now);
 }
 
 void PairKeeper::follow_view() {
   const replication::View* const view = parts_.replica.leading() ? parts_.replica.view() : nullptr;
   if (view == nullptr) {
-    tenure_ = {}, peer_ = {};
+    tenure_ = {}, peer_ = {}, unpaired_ = {};
     follower_.reset();
     return lookout_.reset();
   }
@@ -76,15 +92,23 @@ void PairKeeper::follow_view() {
     receipts_.forget();
     follower_.reset();
   }
-  if (follower_ && follower_->slots() != standing_by_) follower_.reset();
+  const SlotSet halted = pairings_.where(std::mem_fn(&Pairing::halted), slots_);
+  if (std::exchange(halted_, halted) != halted) {
+    follower_.reset();
+    if (!halted.empty())
+      os::log_info("Slots {:.100} have halted and keep their data, since the source was recovered",
+                   halted.text());
+  }
+  if (follower_ && follower_->mirror().slots() != standing_by_) follower_.reset();
+  unpaired_ = pairings_.where([](const Pairing& slot) { return !slot.peer; }, slots_);
+  share_role();
   if (lookout_) lookout_->hurry();
 }
 
 void PairKeeper::follow_contact() {
-  const node::SharedValue* const shared =
-      parts_.shared.values().find(node::SharedValue::Kind::kContact, kContactName);
-  if (shared == nullptr || std::exchange(contact_version_, shared->version) == shared->version) return;
-  Contact contact = decoded<Contact>(shared->value.value_or("")).value_or(Contact());
+  const node::SharedValue* const known = shared(kContactName);
+  if (known == nullptr || std::exchange(contact_version_, known->version) == known->version) return;
+  Contact contact = decoded<Contact>(known->value.value_or("")).value_or(Contact());
   if (contact.nodes != dialling_.contact.nodes) follower_.reset();
   dialling_.contact = std::move(contact);
 }
@@ -102,9 +126,11 @@ std::string_view PairKeeper::take(const Step& step) {
   if (step.own != side()) return "This node is in another cluster";
   follow_view();
   const replication::Withheld& held = parts_.data.holds().withheld();
-  const Scene scene{parts_.replica.view()->epoch,
-                    {parts_.service.router.routing().cluster, {shard_, parts_.replica.end()}},
-                    parts_.data.counts().keys == 0 && ((held.restoring | held.migrating) & slots_).empty()};
+  const cluster::Routing& routing = parts_.service.router.routing();
+  const Scene scene{
+      parts_.replica.view()->epoch,
+      {.cluster = routing.cluster, .place = {shard_, parts_.replica.end()}, .recoveries = routing.recoveries},
+      parts_.data.counts().keys == 0 && ((held.restoring | held.migrating) & slots_).empty()};
   Pairings pairings = pairings_;
   Cursors cursors = keyspace::cursors_in(parts_.data.store());
   for (auto [slots, pairing] : pairings_.of(slots_)) {
@@ -117,18 +143,47 @@ std::string_view PairKeeper::take(const Step& step) {
 }
 
 void PairKeeper::learn(const Report& peer) {
+  const cluster::Routing& routing = parts_.service.router.routing();
+  if (!routing.recoveries_in(shard_, tenure_)) return;
   Pairings pairings = pairings_;
   Cursors cursors = keyspace::cursors_in(parts_.data.store());
-  for (const auto& [shared, theirs] : peer.pairings.of(peer.slots & slots_)) {
-    for (auto [slots, own] : pairings_.of(shared)) {
-      if (theirs.peer != side() || own.peer != peer.side) continue;
-      const bool was_standby = own.is_standby();
-      meet(own, theirs, peer.token);
-      pairings.set(slots, own);
-      if (own.is_standby() && !was_standby) cursors.set(slots, theirs.handed_at);
-    }
-  }
+  meet(pairings, cursors, slots_, side(), feed::lineage_of(routing.cluster, routing.recoveries), peer);
   write(pairings, cursors);
+}
+
+// B10: every node keeps the cluster's latest role, for a shard that loses its own. The primaries all make the
+// same value, so they have nothing to exchange.
+void PairKeeper::share_role() {
+  const SlotSet paired = slots_ - unpaired_;
+  if (paired.empty()) return;
+  const Pairing own = paired_again(pairings_.at(paired.ranges().front().first), true);
+  const auto rank = [](const Pairing& each) {
+    return 2 * each.promised.value + (each.generation == each.promised ? 1 : 0);
+  };
+  const std::optional<Pairing> known = shared_role();
+  if (known == own || (known && known->peer == own.peer && rank(*known) > rank(own))) return;
+  const std::uint64_t version = std::max(rank(own), known ? shared(kRoleName)->version : 0) + 1;
+  parts_.shared.merge({node::SharedValue::Kind::kContact, std::string(kRoleName), version, encoded(own)});
+}
+
+std::optional<Pairing> PairKeeper::shared_role() const {
+  const node::SharedValue* const known = shared(kRoleName);
+  return known != nullptr && known->value ? decoded<Pairing>(*known->value) : std::nullopt;
+}
+
+// It does not wait for writes to be let in, since a lone copy would answer reads meanwhile.
+void PairKeeper::restore_role(Instant now) {
+  if (unpaired_.empty()) return;
+  const std::optional<Pairing> usual = shared_role();
+  if (!usual) return;
+  follow_contact();
+  const cluster::Routing::Shard* const own = parts_.service.router.routing().shard(shard_);
+  if (!dialling_.contact.valid() || own == nullptr || (!own->recovery && own->epoch.value >= tenure_.value) ||
+      parts_.service.gate({.in_any_role = true}, now) != replication::Gate::kOpen)
+    return;
+  Pairings pairings = pairings_;
+  pairings.set(unpaired_, paired_again(*usual, parts_.data.counts().keys == 0));
+  write(pairings, keyspace::cursors_in(parts_.data.store()));
 }
 
 void PairKeeper::write(const Pairings& pairings, const Cursors& cursors) {
@@ -167,13 +222,19 @@ std::optional<bool> PairKeeper::confirms(const Written& written) const {
 std::optional<Summary> PairKeeper::summary() const {
   if (!peer_) return std::nullopt;
   feed::Millis through = receipts_.through(slots_ - standing_by_);
-  for (const auto& row : (follower_ ? follower_->cursors() : Cursors()).of(standing_by_))
+  for (const auto& row : (follower_ ? follower_->mirror().cursors() : Cursors()).of(standing_by_))
     through = std::min(through, row.value ? row.value->through : 0);
   const bool stopped = !pairings_.where(is_stopped, slots_).empty();
   Summary summary{stopped ? "stopped" : standing_by_.empty() ? "source" : "standby"};
   if (through != 0) summary.lag = std::max(Duration(os::cluster_micros() - through * 1000), Duration());
   if (stopped) {
     summary.problem = "has stopped for a promotion; finish that with quorate promote, or see quorate standby";
+  } else if (!halted_.empty()) {
+    summary.problem =
+        "has halted, since its source was recovered and may lack confirmed writes; see quorate standby";
+  } else if (!standing_by_.empty() && !has_room()) {
+    summary.problem =
+        "has paused following its source, since it is over maxmemory, or short of memory or disk";
   } else if (std::min(summary.lag.value_or(Duration::max()), os::now() - led_since_) > kLagWorthAnAlarm) {
     summary.problem = standing_by_.empty()
                           ? "leads a shard whose standby is over 5 s behind, or has no copy"
@@ -185,13 +246,15 @@ std::optional<Summary> PairKeeper::summary() const {
 Report PairKeeper::report() {
   follow_view();
   follow_contact();
+  const cluster::Routing& routing = parts_.service.router.routing();
   Report report{.side = side(),
                 .slots = slots_,
                 .keys = parts_.data.counts().keys,
                 .end = {shard_, parts_.replica.end()},
                 .drained = pairings_.where(is_stopped, slots_) & receipts_.reaching(unchanged_since_),
                 .peer_nodes = dialling_.contact.nodes,
-                .trouble = dialling_.trouble};
+                .trouble = dialling_.trouble,
+                .lineage = feed::lineage_of(routing.cluster, routing.recoveries)};
   report.pairings.take(pairings_, slots_);
   report.cursors.take(keyspace::cursors_in(parts_.data.store()), slots_);
   for (const auto& row : pairings_.of(slots_))

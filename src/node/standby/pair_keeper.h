@@ -4,6 +4,7 @@
 
 #include "commands/executor.h"
 #include "node/live/shared_store.h"
+#include "node/settings/settings.h"
 #include "node/standby/follower.h"
 #include "node/standby/lookout.h"
 #include "node/standby/receipts.h"
@@ -21,6 +22,7 @@ class PairKeeper {
     const serving::Service& service;
     commands::Executor& executor;
     node::SharedStore& shared;
+    const node::Settings& settings;
   };
 
   PairKeeper(Parts parts, Dialling dialling) : parts_(parts), dialling_(std::move(dialling)) {}
@@ -42,7 +44,12 @@ class PairKeeper {
 
  private:
   bool may_write(Instant now) const;
+  bool has_room() const;
+  const node::SharedValue* shared(std::string_view name) const;
+  std::optional<Pairing> shared_role() const;
   void follow_view();
+  void share_role();
+  void restore_role(Instant now);
   void follow_contact();
   void learn(const Report& peer);
   void write(const Pairings& pairings, const Cursors& cursors);
@@ -58,6 +65,8 @@ class PairKeeper {
   Pairings pairings_;
   Side peer_;
   SlotSet standing_by_;
+  SlotSet halted_;
+  SlotSet unpaired_;
   Offset unchanged_since_;
 
   Receipts receipts_;

@@ -11,15 +11,23 @@ inline constexpr Duration kKeepAlive = 100ms;  // A node sends something at leas
 // How long every copy keeps its log for a reader that has gone, if its disk has room.
 inline constexpr Duration kKeepLogFor = 15min;
 
+// Names a cluster's history. Each `quorate recover` begins another, which may lack committed changes.
+using Lineage = Strong<struct LineageTag>;
+constexpr Lineage lineage_of(ClusterId cluster, std::uint64_t recoveries) {
+  return Lineage(cluster.value + recoveries);
+}
+
 // How far a reader has come with some slots. It may be stored.
 struct Cursor {
   ClusterId cluster;
   Place place;
-  bool departed = false;  // The slots left that shard there.
-  Millis time = 0;        // No later entry of that shard gets an earlier time.
-  Millis through = 0;     // The reader has every change from before this time.
+  bool departed = false;         // The slots left that shard there.
+  Millis time = 0;               // No later entry of that shard gets an earlier time.
+  Millis through = 0;            // The reader has every change from before this time.
+  std::uint64_t recoveries = 0;  // As in the Routing, when its copy began or `through` last rose (C6).
 
-  QUORATE_FIELDS(cluster, place, departed, time, through)
+  Lineage lineage() const { return lineage_of(cluster, recoveries); }
+  QUORATE_FIELDS(cluster, place, departed, time, through, recoveries)
   friend bool operator==(const Cursor&, const Cursor&) = default;
 };
 

@@ -41,6 +41,7 @@ void Sender::locate(const Part& part, const SlotSet& owned) {
   if (!part.cursor) {
     slots_ = left;
     copying_ = true;
+    recoveries_ = *known_recoveries_;
     snapshot_ = stream.dataset.snapshot(slots_);
     tap_.emplace(context_.copy, stream.end());
     return;
@@ -84,7 +85,7 @@ void Sender::start_at(Offset offset, Start start) {
 }
 
 bool Sender::step(std::vector<Frame>& frames, Instant now) {
-  if (!asked_.empty() && watermark_().time != 0) begin(watermark_().slots);
+  if (!asked_.empty() && watermark_().time != 0 && known_recoveries_) begin(watermark_().slots);
   if (!asked_.empty() && now >= sent_at_ + kKeepAlive) ready_.emplace_back(Batch{});
   bool more = tap_ && (copying_ ? copy_step() : follow_step(now >= sent_at_ + gather_));
   if (tap_ && tap_->failed()) lose_all("their shard no longer has that part of its log");
@@ -149,6 +150,7 @@ bool Sender::follow_step(bool is_due) {
         context_.copy.stream().commit < tap_->at() + context_.options.frame_bytes)
       return false;
     goal_ = watermark_();
+    goal_recoveries_ = *known_recoveries_;
   }
   join_starts(tap_->at(), nullptr, tap_->at());
   if (tap_->at() < goal_->end) return read_stream(goal_->end);
@@ -164,6 +166,7 @@ bool Sender::follow_step(bool is_due) {
   const bool advances = goal.time > through_ && !slots_.empty() && (slots_ - goal.slots).empty();
   if (advances) {
     through_ = goal.time;
+    recoveries_ = goal_recoveries_;
     time_ = std::max(time_, through_);
   }
   if (advances || !runs_.empty()) flush(tap_->at());
@@ -222,6 +225,7 @@ void Sender::join_starts(Offset at, const Arrival* arrival, Offset next) {
     if (!runs_.empty()) flush(next);
     time_ = std::max({time_, start.cursor.through, arrival != nullptr ? arrival->time : start.cursor.time});
     through_ = slots_.empty() ? start.cursor.through : std::min(through_, start.cursor.through);
+    recoveries_ = slots_.empty() ? start.cursor.recoveries : std::min(recoveries_, start.cursor.recoveries);
     slots_ = slots_ | start.slots;
     if (arrival != nullptr)
       ready_.emplace_back(Batch{start.slots, {{time_, std::string(arrival->library)}}, cursor_at(next)});
@@ -245,8 +249,9 @@ void Sender::flush(Offset at) {
 }
 
 Cursor Sender::cursor_at(Offset at) const {
-  return {
-      cluster_, {context_.view->shard, context_.copy.stream().history.position(at)}, false, time_, through_};
+  return {cluster_, {context_.view->shard, context_.copy.stream().history.position(at)},
+          false,    time_,
+          through_, recoveries_};
 }
 
 void Sender::lose_all(const char* why) {

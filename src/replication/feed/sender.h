@@ -29,6 +29,8 @@ class Sender {
   // Takes a short step, and adds any frames that are ready. False if it has to wait for a commit, the disk,
   // or due().
   bool step(std::vector<Frame>& frames, Instant now);
+  // What its cursors are to say of recoveries from now on (C6). It begins only once it has been told.
+  void set_recoveries(std::uint64_t recoveries) { known_recoveries_ = recoveries; }
   Instant due() const;
   bool in_bulk() const;  // It copies, or is far behind.
   bool ended() const { return asked_.empty() && !tap_ && ready_.empty(); }
@@ -70,6 +72,9 @@ class Sender {
   Millis time_ = 0;
   Millis through_ = 0;
   std::optional<Watermark> goal_;
+  std::optional<std::uint64_t> known_recoveries_;
+  std::uint64_t goal_recoveries_ = 0;
+  std::uint64_t recoveries_ = 0;
 
   bool copying_ = false;
   std::unique_ptr<replication::SnapshotCursor> snapshot_;

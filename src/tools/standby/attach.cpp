@@ -42,6 +42,9 @@ void await_catch_up(Region& standby, Region& source) {
   for (;; std::this_thread::sleep_for(kLookAtCopyEvery)) {
     const Survey survey = standby.survey();
     if (survey.any(&Pairing::is_source)) throw std::runtime_error("the standby has been promoted meanwhile");
+    if (survey.any(&Pairing::halted))
+      throw std::runtime_error(
+          "the standby has halted, since the source was recovered; run this command again");
     const std::size_t copied = survey.pairings
                                    .where([](const Pairing& slot) {
                                      return slot.is_standby() && slot.data == Pairing::Data::kPlaced;
@@ -67,12 +70,11 @@ void await_catch_up(Region& standby, Region& source) {
 
 // Those that do not follow, and will not begin to by themselves.
 SlotSet diverged(const Survey& standby, const Survey& source) {
-  SlotSet slots;
-  for (const auto& row : source.pairings.of(SlotSet::all())) {
-    const auto has_own_writes = [&](const Pairing& own) {
-      return own.peer == source.side && !own.is_standby() && row.value.handed <= own.generation;
-    };
-    slots = slots | standby.pairings.where(has_own_writes, row.slots);
+  SlotSet slots = standby.pairings.where(
+      [&](const Pairing& own) { return own.peer == source.side && !own.is_standby(); });
+  for (const auto& row : source.pairings.of(unrecovered(source.cursors, standby.lineage))) {
+    const auto has_handed_over = [&](const Pairing& own) { return row.value.handed > own.generation; };
+    slots = slots - standby.pairings.where(has_handed_over, row.slots);
   }
   return slots;
 }
@@ -96,6 +98,14 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
         fmt::format("{} was promoted after {}, so swap the two addresses", name, source_name));
   if (theirs.any([&](const Pairing& slot) { return slot.peer && slot.peer != own.side; }))
     confirm(fmt::format("{} has another standby, which must never be promoted after this.", source_name));
+  const bool resumes = own.any(&Pairing::halted);
+  if (resumes) {
+    confirm(
+        fmt::format("{1} was recovered, and may lack confirmed writes that {0} has. This saves the data of "
+                    "{0} in {2}, and "
+                    "then replaces it. To serve that data instead, run: quorate promote {0} --source-gone",
+                    name, source_name, folder.string()));
+  }
 
   introduce(standby, source);
   introduce(source, standby);
@@ -103,7 +113,11 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
     const Generation promise = std::max(generation, own.highest(&Pairing::promised));
     set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors,
               folder);
-    standby.take({Step::Kind::kTurn, own.side, theirs.side, generation, theirs.token});
+    standby.take({Step::Kind::kTurn, own.side, theirs.side, generation, theirs.token, theirs.lineage});
+  }
+  if (resumes) {
+    if (!turns) set_aside_standby(standby, folder);
+    standby.take({Step::Kind::kResume, own.side, theirs.side, generation, theirs.token, theirs.lineage});
   }
   standby.take({Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token});
   source.take({Step::Kind::kLead, theirs.side, own.side});

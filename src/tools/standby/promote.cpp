@@ -42,6 +42,8 @@ class PlannedPromotion {
   void prepare(Duration patience) {
     for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(kSurveyAgainAfter)) {
       own_ = target_.survey();
+      if (own_.any(&Pairing::halted))
+        throw client::Error("it was recovered, so each cluster may have writes that the other lacks");
       theirs_ = other_.survey(patience);
       if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side; }))
         throw client::Error(fmt::format("{} is not paired with this cluster", other_.address().text()));

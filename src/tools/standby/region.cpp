@@ -24,6 +24,7 @@ void Survey::add(const Report& report) {
   ends.set(report.slots, report.end);
   drained = drained | report.drained;
   token = std::max(token, report.token);
+  lineage = std::max(lineage, report.lineage);
   keys += report.keys;
   if (!report.trouble.empty() && (!report.lag_ms || (lag_ms && report.lag_ms > lag_ms)))
     trouble = report.trouble;

@@ -29,6 +29,7 @@ struct Survey {
   Cursors cursors;
   SlotTable<feed::Place> ends;
   SlotSet drained;
+  feed::Lineage lineage;
   std::uint64_t token = 0, keys = 0;
   std::optional<std::uint64_t> lag_ms = 0;
   std::vector<Address> peer_nodes;

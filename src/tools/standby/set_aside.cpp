@@ -70,4 +70,10 @@ void set_aside(const Region& former, const Survey& stopped, const Cursors& parte
   fmt::print("{} lists the {} keys that only it had changed.\n", list, keys->size());
 }
 
+void set_aside_standby(const Region& standby, const std::filesystem::path& folder) {
+  tools::BackupProgress progress;
+  tools::back_up({standby.address(), standby.access(), folder}, progress);
+  fmt::print("The standby's data is saved as a backup in {}.\n", folder.string());
+}
+
 }  // namespace quorate::standby

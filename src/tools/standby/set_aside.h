@@ -11,5 +11,7 @@ namespace quorate::standby {
 // the folder also lists the keys that have changed since. Throws std::runtime_error.
 void set_aside(const Region& former, const Survey& stopped, const Cursors& parted,
                const std::filesystem::path& folder);
+// Saves all of a halted standby's data as a backup.
+void set_aside_standby(const Region& standby, const std::filesystem::path& folder);
 
 }  // namespace quorate::standby

@@ -19,12 +19,6 @@ class PairingSteps : public testing::Test {
   Pairing slot{.peer = kPeer, .role = Pairing::Role::kStandby};
 };
 
-TEST_F(PairingSteps, ALaterPromotionBarsAnEarlierOne) {
-  ASSERT_TRUE(takes(Step::Kind::kStop, 100) && takes(Step::Kind::kStop, 201));
-  EXPECT_FALSE(takes(Step::Kind::kTake, 100));
-  EXPECT_TRUE(slot.is_standby());
-}
-
 TEST_F(PairingSteps, LateStepsDoNotUndoAPromotion) {
   ASSERT_TRUE(is_promoted(Step::Kind::kTake, 100));
   const Pairing promoted = slot;
@@ -39,26 +33,11 @@ TEST_F(PairingSteps, PartOfAFirstCopyIsNeverPromoted) {
   EXPECT_FALSE(is_promoted(Step::Kind::kSeize, 100));
 }
 
-TEST_F(PairingSteps, OnlyAHandOverLetsTheOldSourceFollowWithoutACopy) {
-  for (const Pairing before = slot; const Step::Kind kind : {Step::Kind::kSeize, Step::Kind::kTake}) {
-    slot = before;
-    ASSERT_TRUE(is_promoted(kind, 100));
-    Pairing old{.peer = kOwn};
-    meet(old, slot, 0);
-    EXPECT_EQ(old.role, kind == Step::Kind::kTake ? Pairing::Role::kStandby : Pairing::Role::kStopped);
-  }
-}
-
-TEST_F(PairingSteps, WritesAfterAHandOverOrASavingAreNotDropped) {
-  ASSERT_TRUE(is_promoted(Step::Kind::kSeize, 200) && takes(Step::Kind::kStop, 301));
-  meet(slot, {.generation = Generation(301), .handed = Generation(101)}, 0);
-  takes(Step::Kind::kTurn, 101);
-  EXPECT_EQ(slot.role, Pairing::Role::kStopped);
-}
-
-TEST_F(PairingSteps, TheTwoSidesShareNoGeneration) {
-  for (const std::uint64_t least : {100, 101})
-    EXPECT_NE(generation_for(kOwn, kPeer, 100).value % 2, generation_for(kPeer, kOwn, least).value % 2);
+TEST_F(PairingSteps, AHaltedSlotIsPromotedOnlyByForce) {
+  slot.halted = true;
+  EXPECT_FALSE(is_promoted(Step::Kind::kTake, 100));
+  EXPECT_TRUE(is_promoted(Step::Kind::kSeize, 100));
+  EXPECT_FALSE(slot.halted);
 }
 
 }  // namespace

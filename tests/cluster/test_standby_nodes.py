@@ -1,0 +1,109 @@
+"""What a standby's nodes do about recoveries, watched keys, blocked readers and a lack of memory."""
+
+import pytest
+from harness import wait_until
+
+FOREVER = 60_000
+
+
+def attach(standby, source, *more, **options):
+    return standby.run("standby", standby.address, "--of", source.address, *more, **options)
+
+
+def confirm(source, *command):
+    with source.primary(source.shard_of(command[1])).connect(timeout=90) as connection:
+        assert connection.call(*command) and connection.call("WAITSTANDBY", FOREVER) == 1
+
+
+def stale(node, *command):
+    with node.connect() as connection:
+        return connection.pipeline([("STALEREADS",), command])[1]
+
+
+def await_problem(cluster, words):
+    wait_until(lambda: words in cluster.run("status", cluster.address, check=False).stdout, words)
+
+
+def recover_shard_0_empty(cluster):
+    (lost,), survivor = cluster.copies(0), cluster.primary(1)
+    lost.restart(empty=True)
+
+    def is_recovered():
+        cluster.run("recover", survivor.address, "--yes", "--shard", 0, *cluster.gone(), check=False)
+        return lost.admin("STATUS").get("recoveries")
+
+    wait_until(is_recovered, "the recovery")
+    wait_until(lambda: lost.info("replication").get("standby_role"), "the shard's role")
+
+
+@pytest.mark.parametrize("choice", ["follow", "promote"])
+def test_a_recovery_of_the_source_takes_no_confirmed_write_from_the_standby(make_cluster, folder, choice):
+    source, standby = make_cluster(shards=3, replicas=0), make_cluster(shards=1, replicas=0)
+    hold, later, elsewhere = source.key(0), source.key(0, "later"), source.key(1)
+    attach(standby, source)
+    confirm(source, "SET", hold, "1")
+    recover_shard_0_empty(source)
+    assert source.call("GET", hold) is None and source.call("SET", later, "1")
+    await_problem(standby, "has halted")
+    standby.primary().restart()
+    confirm(source, "SET", elsewhere, "1")
+    assert [stale(standby.primary(), "GET", key) for key in (hold, later)] == ["1", None]
+    assert "--yes" in attach(standby, source, check=False).stderr
+    assert "recovered" in standby.run("promote", standby.address, check=False).stderr
+
+    if choice == "follow":
+        attach(standby, source, "--yes", "--set-aside", folder / "aside")
+        assert [stale(standby.primary(), "GET", key) for key in (hold, later)] == [None, "1"]
+        source.run("restore", source.address, folder / "aside", "--match", hold, "--replace", "--yes")
+        assert source.call("GET", hold) == "1"
+    else:
+        standby.run("promote", standby.address, "--source-gone", "--yes")
+        assert standby.call("GET", hold) == "1"
+        events = standby.primary().admin
+        wait_until(lambda: any("without its source" in each["text"] for each in events("EVENTS")), "a record")
+        attach(source, standby, "--set-aside", folder / "aside")
+        assert stale(source.primary(0), "GET", hold) == "1"
+
+
+def test_a_standbys_shard_that_is_recovered_empty_is_copied_again(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=3, replicas=0)
+    key = standby.key(0)
+    assert source.call("SET", key, "1")
+    attach(standby, source)
+    recover_shard_0_empty(standby)
+    confirm(source, "INCR", key)
+    assert standby.primary(0).call("SET", key, "9").code == "STANDBY"
+    assert stale(standby.primary(0), "GET", key) == "2"
+
+
+def test_the_sources_changes_fail_watches_and_wake_readers(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    read = [("MULTI",), ("GET", "{a}"), ("EXEC",)]
+    for server in (standby.primary(), standby.add_gateway()):
+        confirm(source, "SET", "{a}", "1")
+        with server.connect(timeout=90) as connection:
+            assert connection.call("STALEREADS")
+            for write, reply in [
+                (("SET", "{a}b", "1"), ["1"]),
+                (("INCR", "{a}"), None),
+                (("FLUSHALL", "SYNC"), None),
+            ]:
+                assert connection.call("WATCH", "{a}") == "OK"
+                confirm(source, *write)
+                assert connection.pipeline(read)[-1] == reply
+            connection.send(("XREAD", "BLOCK", 0, "STREAMS", "trips", "$"))
+            wait_until(lambda: int(standby.primary().info()["blocked_clients"]) == 1, "the reader to wait")
+            assert source.call("XADD", "trips", "1-1", "fare", "7")
+            assert connection.read() == [["trips", [["1-1", ["fare", "7"]]]]]
+
+
+def test_a_full_standby_pauses_until_it_has_room(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0, maxmemory="8mb")
+    attach(standby, source)
+    confirm(source, "SET", "large", "x" * 10_000_000)
+    await_problem(standby, "has paused following")
+    with source.primary().connect(timeout=90) as connection:
+        assert connection.pipeline([("SET", "a", "1"), ("WAITSTANDBY", 200)]) == ["OK", 0]
+        assert standby.primary().call("CONFIG", "SET", "maxmemory", "64mb") == "OK"
+        assert connection.call("WAITSTANDBY", FOREVER) == 1

@@ -1,0 +1,155 @@
+// Each rule has a story that ends well, unless the rule's switch is broken.
+#include <gtest/gtest.h>
+
+#include "sim/seed_tests.h"
+#include "sim/standby/pair.h"
+
+namespace quorate::standby {
+namespace {
+
+using enum Step::Kind;
+
+bool promote(Pair& pair, Step::Kind kind, std::uint64_t generation) {
+  return pair.take({.kind = kStop, .generation = Generation(generation)}) &&
+         pair.take({.kind = kind, .generation = Generation(generation)});
+}
+
+// Whether the old source, last promoted in that generation, follows without a copy once it meets the standby.
+bool swaps(const Pair& pair, std::uint64_t generation = 0) {
+  Pairings pairings;
+  pairings.set(SlotSet::all(),
+               {.peer = kStandbySide, .role = Pairing::Role::kStopped, .generation = Generation(generation)});
+  Cursors cursors;
+  meet(pairings, cursors, SlotSet::all(), kSourceSide, pair.cursor.lineage(),
+       {kStandbySide, SlotSet::all(), pair.standby.pairings(), keyspace::cursors_in(pair.standby.store())});
+  return pairings.at(0).is_standby();
+}
+
+void recover_empty(Pair& pair) {
+  pair.source.clear();
+  ++pair.cursor.recoveries;
+}
+
+bool cursor_goes_with_its_changes(Pair& pair) {
+  pair.deliver(pair.write("hold"));
+  pair.restart();
+  return pair.has("hold") && pair.mirror->places() == std::vector<feed::Part>{{SlotSet::all(), pair.cursor}};
+}
+
+bool promoted_slot_takes_no_batch(Pair& pair) {
+  const bool promoted = promote(pair, kSeize, 100);
+  pair.deliver(pair.write("late"));
+  return promoted && !pair.has("late");
+}
+
+bool slot_stays_whole_during_a_copy(Pair& pair) {
+  const auto hold = [](int number) { return "{rider}" + std::to_string(number); };
+  for (int number = 0; number < 200; ++number) pair.deliver(pair.write(hold(number)));
+  pair.write("missed");
+  pair.mirror->lost(SlotSet::all());
+  bool is_whole = true;
+  const bool ended = pair.serve_copies([&] { is_whole &= pair.standby.count(key_slot(hold(0))) == 200; });
+  return ended && is_whole && pair.has("missed");
+}
+
+bool receipt_waits_for_the_commit(Pair& pair) {
+  const Offset before = pair.end;
+  while (pair.mirror->next_receipt(before)) continue;
+  pair.deliver(pair.write("hold"));
+  return !pair.mirror->next_receipt(before) &&
+         pair.mirror->next_receipt(pair.end).value().receipt.cursor == pair.cursor;
+}
+
+bool later_promotion_bars_an_earlier_one(Pair& pair) {
+  return pair.take({.kind = kStop, .generation = Generation(100)}) &&
+         pair.take({.kind = kStop, .generation = Generation(201)}) &&
+         !pair.take({.kind = kTake, .generation = Generation(100)});
+}
+
+bool sides_share_no_generation(Pair&) {
+  const std::uint64_t parity = generation_for(kStandbySide, kSourceSide, 100).value % 2;
+  return generation_for(kSourceSide, kStandbySide, 100).value % 2 != parity &&
+         generation_for(kSourceSide, kStandbySide, 101).value % 2 != parity;
+}
+
+bool forced_promotion_is_no_hand_over(Pair& pair) { return promote(pair, kSeize, 100) && !swaps(pair); }
+
+bool hand_over_ends_with_the_next_promotion(Pair& pair) {
+  return promote(pair, kTake, 100) && swaps(pair) && !swaps(pair, 201);
+}
+
+bool late_turn_drops_no_unsaved_write(Pair& pair) {
+  return promote(pair, kSeize, 200) && pair.take({.kind = kStop, .generation = Generation(301)}) &&
+         pair.take({.kind = kTurn, .generation = Generation(101)}) &&
+         !pair.standby.pairings().at(0).is_standby();
+}
+
+bool recovered_source_replaces_nothing_unasked(Pair& pair) {
+  pair.deliver(pair.write("hold"));
+  pair.mirror->lost(SlotSet::all());
+  // The operator's word covers no later recovery.
+  for (int recovery = 0; recovery < 2; ++recovery) {
+    recover_empty(pair);
+    pair.serve_copies();
+    pair.deliver(pair.write("later"));
+    pair.restart();
+    if (!pair.has("hold") || pair.has("later") || !pair.mirror->places().empty() ||
+        pair.mirror->needs_copies())
+      return false;
+    pair.take({.kind = kResume, .peer_lineage = pair.cursor.lineage()});
+    pair.restart();
+    pair.mirror->lost(SlotSet::all());
+  }
+  return pair.serve_copies() && !pair.has("hold") && pair.has("later");
+}
+
+bool recovered_old_source_needs_a_copy(Pair& pair) {
+  const bool promoted = promote(pair, kTake, 100);
+  recover_empty(pair);
+  return promoted && !swaps(pair);
+}
+
+const std::map<std::string, bool (*)(Pair&)> kStories{
+    {"B2_atomic", cursor_goes_with_its_changes},
+    {"B2_role", promoted_slot_takes_no_batch},
+    {"B3_staged", slot_stays_whole_during_a_copy},
+    {"B4_committed", receipt_waits_for_the_commit},
+    {"B6_promise", later_promotion_bars_an_earlier_one},
+    {"B6_parity", sides_share_no_generation},
+    {"B8_handed", forced_promotion_is_no_hand_over},
+    {"B8_later", hand_over_ends_with_the_next_promotion},
+    {"B8_saved", late_turn_drops_no_unsaved_write},
+    {"B9_halt", recovered_source_replaces_nothing_unasked},
+    {"B9_swap", recovered_old_source_needs_a_copy},
+};
+
+class StandbyRule : public ::testing::TestWithParam<std::string> {
+ protected:
+  bool ends_well(bool broken) {
+    Pair pair;
+    sim::switches()[GetParam()] = broken;
+    const bool well = kStories.at(GetParam())(pair);
+    sim::switches()[GetParam()] = false;
+    return well;
+  }
+};
+
+TEST_P(StandbyRule, IsKept) { EXPECT_TRUE(ends_well(false)); }
+
+TEST_P(StandbyRule, IsCaughtWhenBroken) { EXPECT_FALSE(ends_well(true)); }
+
+INSTANTIATE_TEST_SUITE_P(Safety, StandbyRule, ::testing::ValuesIn(sim::switch_names()),
+                         [](const auto& each) { return each.param; });
+
+TEST(StagedCopy, IsHalvedUntilItFits) {
+  Pair pair({.most_bytes = 3000});
+  for (int number = 0; number < 200; ++number) pair.write(std::to_string(number), std::string(1000, 'x'));
+  pair.write("large", std::string(10'000, 'x'));
+  pair.mirror->lost(SlotSet::all());
+  ASSERT_TRUE(pair.serve_copies());
+  for (Slot slot = 0; slot < kSlotCount; ++slot)
+    ASSERT_EQ(pair.standby.digest(slot), pair.source.digest(slot));
+}
+
+}  // namespace
+}  // namespace quorate::standby
