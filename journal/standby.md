@@ -24,6 +24,26 @@ target, and up to 150 acknowledged holds were missing. The follower could not re
 | Raise the standby's real ballot numbers, as a recovery does | A jump by a million means a cold renewal to `ColdStart` and to `Roll::vouches_for`. A lift touches no ballot. The price is that `CLUSTER NODES` shows each cluster's own epochs |
 | Repair only the keys that the old source alone wrote | It would make turning round much cheaper, and can be added. The full copy is needed anyway for a log that is gone |
 
+## A recovery at the source
+
+The first version copied a slot again whenever the feed lost its place. Reading the code showed that `quorate recover` is one such loss. So the standby dropped the only remaining copy of confirmed writes, at the moment when it was needed.
+The model shows that in 71 states (`BREAK_B9_HALT`).
+
+| Option | Outcome |
+| --- | --- |
+| Halt at every loss | Safe, but a standby that was away for 15 minutes would need an operator |
+| Let the feed's `Loss` say that a recovery caused it | A recovery can come after an ordinary loss, and a copy of 3 TB takes a long time (`DRAFT_B9_AT_LOSS`, 107 states) |
+| Compare the latest recovery of the cursor's shard | It misses slots that moved to a shard that was then recovered, and a recovered shard that has retired |
+| Mark the recovery in the source's pairing | A recovery rolls that back too |
+| Stamp cursors with all of the cluster's recoveries, and compare as the copy ends | Chosen. It halts needlessly if one shard is recovered while the standby has lost its place in another. It also halts after a recovery that lost nothing |
+
+A first draft stamped each batch with the recoveries that its sender knew of. A reader that was catching up at a slot's former shard then got the new stamp before it reached the recovered one. So the stamp rises only with `through`.
+
+Two more faults came to light. An old source that was recovered just after a hand-over followed on from a place that it no longer had (`BREAK_B9_SWAP`). A shard that was recovered empty had no role, and so took writes in a standby.
+Asking the other side for the role would have left that shard either wrong or down while the other region is out of reach, so the role comes from the shard's own cluster.
+
+No test of real processes caught a copy that was applied in place, since the gap lasts a few milliseconds. The follower was therefore split, and its `Mirror` is checked after every batch.
+
 ## First figures
 
 These are from one run of `bench/standby`: one shard of three copies on each side, at 11,000 ops/s. All of it shared three cores of a very busy machine, so the costs are rough.

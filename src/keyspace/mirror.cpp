@@ -68,7 +68,10 @@ SlotSet Mirror::not_to_replace(const SlotSet& slots, feed::Lineage copied) const
   const SlotSet of_another =
       cursors_.where([&](const auto& cursor) { return !cursor || cursor->lineage() != copied; }, slots);
   return data_.pairings().where(
-      [&](const Pairing& slot) { return !slot.is_partial() && slot.accepted != copied; }, of_another);
+      [&](const Pairing& slot) {
+        return !slot.is_partial() && slot.data != Pairing::Data::kEmptied && slot.accepted != copied;
+      },
+      of_another);
 }
 
 Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, bool replaces,

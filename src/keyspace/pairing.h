@@ -23,6 +23,7 @@ struct Pairing {
     kPlaced,  // A source's own, or else it goes with a cursor.
     kFormer,  // A standby's from before it turned round. It has every confirmed write.
     kPartial,
+    kEmptied,  // A standby's, after an operator has given its data up in a recovery.
   };
 
   bool is_source() const { return role == Role::kSource; }

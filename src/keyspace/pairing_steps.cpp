@@ -29,7 +29,7 @@ std::string_view take(Pairing& slot, const Step& step, const Scene& scene) {
   if (step.generation != slot.promised && !QUORATE_BROKEN("B6_promise"))
     return "Another promotion has overtaken this one";
   if (slot.is_source()) return {};
-  if (slot.data == Data::kPartial || (slot.data == Data::kFormer && step.kind == Kind::kTake))
+  if (slot.data == Data::kPartial || (slot.data != Data::kPlaced && step.kind == Kind::kTake))
     return "Some slots have not been copied yet";
   if (slot.halted && step.kind == Kind::kTake)
     return "Some slots have halted, since the source was recovered";
@@ -106,7 +106,7 @@ void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side,
 Pairing paired_again(const Pairing& usual, bool is_empty) {
   return {.peer = usual.peer,
           .role = usual.role,
-          .data = usual.is_standby() ? Data::kPartial : Data::kPlaced,
+          .data = usual.is_standby() ? Data::kEmptied : Data::kPlaced,
           .promised = usual.promised,
           .generation = usual.generation,
           .lift = usual.promised.value,

@@ -34,6 +34,9 @@ def recover_shard_0_empty(cluster):
 
     wait_until(is_recovered, "the recovery")
     wait_until(lambda: lost.info("replication").get("standby_role"), "the shard's role")
+    wait_until(
+        lambda: all(node.admin("STATUS")["recoveries"] for node in cluster.nodes), "every node to know"
+    )
 
 
 @pytest.mark.parametrize("choice", ["follow", "promote"])
@@ -65,15 +68,22 @@ def test_a_recovery_of_the_source_takes_no_confirmed_write_from_the_standby(make
         assert stale(source.primary(0), "GET", hold) == "1"
 
 
-def test_a_standbys_shard_that_is_recovered_empty_is_copied_again(make_cluster):
+@pytest.mark.parametrize("source_lives", [True, False])
+def test_a_standbys_shard_that_is_recovered_empty_stays_a_standbys(make_cluster, source_lives):
     source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=3, replicas=0)
     key = standby.key(0)
     assert source.call("SET", key, "1")
     attach(standby, source)
+    if not source_lives:
+        source.kill()
     recover_shard_0_empty(standby)
-    confirm(source, "INCR", key)
     assert standby.primary(0).call("SET", key, "9").code == "STANDBY"
-    assert stale(standby.primary(0), "GET", key) == "2"
+    if source_lives:
+        confirm(source, "INCR", key)
+        assert stale(standby.primary(0), "GET", key) == "2"
+    else:
+        assert "emptied slots" in standby.run("promote", standby.address, "--source-gone", "--yes").stdout
+        assert standby.call("INCR", key) == 1
 
 
 def test_the_sources_changes_fail_watches_and_wake_readers(make_cluster):
@@ -101,7 +111,7 @@ def test_the_sources_changes_fail_watches_and_wake_readers(make_cluster):
 def test_a_full_standby_pauses_until_it_has_room(make_cluster):
     source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0, maxmemory="8mb")
     attach(standby, source)
-    confirm(source, "SET", "large", "x" * 10_000_000)
+    assert source.call("SET", "large", "x" * 10_000_000)
     await_problem(standby, "has paused following")
     with source.primary().connect(timeout=90) as connection:
         assert connection.pipeline([("SET", "a", "1"), ("WAITSTANDBY", 200)]) == ["OK", 0]

@@ -45,18 +45,23 @@ void await_catch_up(Region& standby, Region& source) {
     if (survey.any(&Pairing::halted))
       throw std::runtime_error(
           "the standby has halted, since the source was recovered; run this command again");
-    const std::size_t copied = survey.pairings
-                                   .where([](const Pairing& slot) {
-                                     return slot.is_standby() && slot.data == Pairing::Data::kPlaced;
-                                   })
-                                   .size();
+    const auto is_placed = [](const Pairing& slot) {
+      return slot.is_standby() && slot.data == Pairing::Data::kPlaced;
+    };
+    // Slots that had halted keep their old cursors until they are copied.
+    const feed::Lineage accepted = survey.highest(&Pairing::accepted);
+    const SlotSet renewed =
+        survey.cursors.where([&](const auto& cursor) { return cursor && cursor->lineage() == accepted; });
+    const std::size_t copied = survey.pairings.where(is_placed).size();
     if (copied == kSlotCount && survey.lags_under(kCaughtUpWithin) &&
         source.survey().lags_under(kCaughtUpWithin)) {
       return fmt::print("{} is a standby of {}. It has {} keys, and is {} ms behind.\n",
                         standby.address().text(), source.address().text(), survey.keys, *survey.lag_ms);
     }
     const Instant now = os::now();
-    if (std::exchange(progress, {copied, survey.keys}) != std::tuple(copied, survey.keys)) moved_at = now;
+    if (const std::tuple latest(copied + renewed.size(), survey.keys);
+        std::exchange(progress, latest) != latest)
+      moved_at = now;
     if (now > moved_at + kLongestStandstill)
       throw std::runtime_error("the standby is not catching up, though its nodes go on trying. " +
                                survey.trouble);

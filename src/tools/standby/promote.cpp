@@ -123,6 +123,11 @@ void promote(Region& target, const client::Access& other_access,
     }
     fmt::print("The source cannot hand over: {}\n", error.what());
     if (own.lag_ms) fmt::print("This cluster has every write from before {} ms ago.\n", *own.lag_ms);
+    const SlotSet emptied =
+        own.pairings.where([](const Pairing& slot) { return slot.data == Pairing::Data::kEmptied; });
+    if (!emptied.empty())
+      fmt::print("A recovery emptied slots {} here, so they lack even their confirmed writes.\n",
+                 emptied.text());
     confirm_force("Writes that WAITSTANDBY did not confirm may be lost.");
     return force(target, target.survey());
   }

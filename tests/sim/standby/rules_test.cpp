@@ -15,7 +15,7 @@ bool promote(Pair& pair, Step::Kind kind, std::uint64_t generation) {
 }
 
 // Whether the old source, last promoted in that generation, follows without a copy once it meets the standby.
-bool swaps(const Pair& pair, std::uint64_t generation = 0) {
+bool swaps(Pair& pair, std::uint64_t generation = 0) {
   Pairings pairings;
   pairings.set(SlotSet::all(),
                {.peer = kStandbySide, .role = Pairing::Role::kStopped, .generation = Generation(generation)});
