@@ -365,5 +365,4 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
 - [held-bulletins](prototypes/held-bulletins.patch)
 - [round-cost-switches](prototypes/round-cost-switches.patch)
-- [standby](prototypes/standby.patch)
 - [client-tracking](prototypes/client-tracking.patch)

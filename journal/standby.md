@@ -44,6 +44,11 @@ Asking the other side for the role would have left that shard either wrong or do
 
 No test of real processes caught a copy that was applied in place, since the gap lasts a few milliseconds. The follower was therefore split, and its `Mirror` is checked after every batch.
 
+## The library slot
+
+A model tester found two faults. `restore --replace` emptied the library slot, and the pairing with it. Every import now puts the pairing back in the same group.
+And each source shard's copy replaced all functions, so a function that only one source shard had was lost. Never deleting any would have brought deleted functions back after a new copy, so each function now has the set of slots that use it.
+
 ## First figures
 
 These are from one run of `bench/standby`: one shard of three copies on each side, at 11,000 ops/s. All of it shared three cores of a very busy machine, so the costs are rough.

@@ -8,33 +8,77 @@
 namespace quorate::keyspace {
 namespace {
 
-// Scripts stay, since other shards of the source may have sent them, and a name never has two bodies.
-void describe_no_functions(const Store& store, EntryWriter& out) {
-  store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
-    for (const LibraryKey kind : {LibraryKey::kLibrary, LibraryKey::kFunction, LibraryKey::kDeleted}) {
-      if (item->key().starts_with(static_cast<char>(kind))) out.add(kLibrarySlot, item->key(), kDeleteKey);
-    }
-  });
+bool is_of_a_function(std::string_view key) {
+  return std::ranges::any_of(std::array{LibraryKey::kLibrary, LibraryKey::kFunction, LibraryKey::kDeleted},
+                             [&](LibraryKey kind) { return key.starts_with(static_cast<char>(kind)); });
 }
 
-void translate_library_entry(Keyspace& data, const SlotSet& slots, std::string_view entry, std::string& own) {
-  EntryWriter out(own);
-  std::optional<Holds> holds;
-  visit_operands(entry, [&](Slot, std::string_view key, EffectCode code, std::string_view operands) {
+// Several shards of the source may share this shard's library. So a function stays while any of them has it.
+// Scripts always stay, since a name never has two bodies.
+class Translation {
+ public:
+  Translation(Keyspace& data, const SlotSet& slots, std::string& applied)
+      : data_(data), slots_(slots), applied_(applied), done_(applied.size()) {}
+
+  void take(std::string_view entries) {
+    while (const std::optional<Entry> entry = take_entry(entries)) {
+      if (entry->slot == kLibrarySlot) {
+        visit_operands(entry->whole, std::bind_front(&Translation::take_library_effect, this));
+      } else if (!entry->effects.empty()) {
+        applied_ += entry->whole;
+      }
+    }
+    catch_up();
+  }
+
+ private:
+  void catch_up() {
+    QUORATE_CHECK(data_.apply(std::string_view(applied_).substr(std::exchange(done_, applied_.size()))));
+  }
+
+  void take_library_effect(Slot, std::string_view key, EffectCode code, std::string_view operands) {
+    catch_up();
     if (code == kDropSlot) {
-      describe_no_functions(data.store(), out);
-      holds.emplace();
+      data_.store().slot(kLibrarySlot).table.for_each([&](const Item* item) {
+        if (is_of_a_function(item->key())) release(item->key());
+      });
+      data_.holds().mirroring(Holds(), slots_).describe(applied_);
     } else if (key == Holds::kKey) {
       ByteReader in(operands);
       read_deadline(in);
-      holds.emplace(code == kPutString ? in.string() : "");
-    } else if (!key.empty() && concerns_a_key(code) && key != kPairingsKey && key != kCursorsKey) {
+      data_.holds().mirroring(Holds(code == kPutString ? in.string() : ""), slots_).describe(applied_);
+    } else if (code == kDeleteKey && is_of_a_function(key)) {
+      release(key);
+    } else if (!key.empty() && concerns_a_key(code) && !is_shards_own(key)) {
+      if (is_of_a_function(key))
+        describe_library_value(users_key(key), encoded(users_of(key) | slots_), applied_);
+      EntryWriter out(applied_);
       out.add(kLibrarySlot, key, code).raw(operands);
+      out.close();
     }
-  });
-  out.close();
-  if (holds) data.holds().mirroring(*holds, slots).describe(own);
-}
+  }
+
+  static std::string users_key(std::string_view key) {
+    return static_cast<char>(LibraryKey::kUsers) + std::string(key);
+  }
+
+  // A key that did not come by the feed serves all slots.
+  SlotSet users_of(std::string_view key) const {
+    if (data_.peek(kLibrarySlot, key) == nullptr) return {};
+    return decoded<SlotSet>(library_value(data_.store(), users_key(key))).value_or(SlotSet::all());
+  }
+
+  void release(std::string_view key) {
+    const SlotSet left = (users_of(key) & data_.served()) - slots_;
+    describe_library_value(users_key(key), left.empty() ? "" : encoded(left), applied_);
+    if (left.empty()) describe_library_value(key, "", applied_);
+  }
+
+  Keyspace& data_;
+  const SlotSet& slots_;
+  std::string& applied_;
+  std::size_t done_;  // How much of `applied_` the data has.
+};
 
 }  // namespace
 
@@ -46,27 +90,16 @@ bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entrie
   };
   if (!visit_operands(entries, check) || !is_own) return false;
 
-  std::size_t done = applied.size();
-  const auto catch_up = [&] {
-    QUORATE_CHECK(data.apply(std::string_view(applied).substr(std::exchange(done, applied.size()))));
-  };
+  Translation translation(data, slots, applied);
   if (replace) {
     EntryWriter drops(applied);
     slots.for_each([&](Slot slot) {
       if (data.count(slot) != 0) drops.add(slot, {}, kDropSlot);
     });
     drops.close();
-    translate_library_entry(data, slots, kDropLibrary, applied);
+    translation.take(kDropLibrary);
   }
-  while (const std::optional<Entry> entry = take_entry(entries)) {
-    if (entry->slot == kLibrarySlot) {
-      catch_up();
-      translate_library_entry(data, slots, entry->whole, applied);
-    } else if (!entry->effects.empty()) {
-      applied += entry->whole;
-    }
-  }
-  catch_up();
+  translation.take(entries);
   return true;
 }
 

@@ -76,6 +76,11 @@ class Import final : public replication::LibraryImport {
 
 }  // namespace
 
+bool is_shards_own(std::string_view key) {
+  return key == Holds::kKey || key == kPairingsKey || key == kCursorsKey ||
+         key.starts_with(static_cast<char>(LibraryKey::kUsers));
+}
+
 std::string_view library_value(const Store& store, std::string_view key) {
   const Item* const item = store.locate(kLibrarySlot, key).item;
   return item != nullptr && item->type() == Type::kString ? string_value(*item) : "";

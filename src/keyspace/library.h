@@ -12,6 +12,7 @@ enum class LibraryKey : char {
   kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
   kFunction = 'f',  // By lower-case name: the name of its library.
   kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
+  kUsers = 'o',  // By one of the last three keys: a standby's slots whose shards at the source have that key.
   // 'r' alone is the list of holds.h, and 'p' and 'q' are the tables of pairing.h.
 };
 
@@ -19,7 +20,9 @@ enum class LibraryKey : char {
 inline constexpr char kLoadedScript = 'L';
 inline constexpr char kEvaluatedScript = 'E';
 
-// For the shard's own tables, whose keys are absent while their values are empty.
+// Whether the key is one of the shard's own tables, which no backup or other cluster may set.
+bool is_shards_own(std::string_view key);
+// For those tables, whose keys are absent while their values are empty.
 std::string_view library_value(const Store& store, std::string_view key);
 void describe_library_value(std::string_view key, std::string_view value, std::string& entries);
 

@@ -117,3 +117,24 @@ def test_a_full_standby_pauses_until_it_has_room(make_cluster):
         assert connection.pipeline([("SET", "a", "1"), ("WAITSTANDBY", 200)]) == ["OK", 0]
         assert standby.primary().call("CONFIG", "SET", "maxmemory", "64mb") == "OK"
         assert connection.call("WAITSTANDBY", FOREVER) == 1
+
+
+def test_roles_and_each_shards_functions_outlast_a_restore(make_cluster, folder):
+    source, standby = make_cluster(shards=2, replicas=0), make_cluster(shards=1, replicas=0)
+
+    def load(shard, name):
+        code = f"#!lua name={name}\nredis.register_function('{name}', function() return 7 end)"
+        assert source.primary(shard).call("FUNCTION", "LOAD", code) == name
+
+    for shard, name in [(0, "east"), (1, "west"), (0, "both"), (1, "both"), (0, "gone"), (1, "gone")]:
+        load(shard, name)
+    attach(standby, source)
+    source.run("backup", source.address, folder / "backup")
+    load(0, "later")
+    source.run("restore", source.address, folder / "backup", "--replace", "--yes")
+    assert [node.info().get("standby_role") for node in source.nodes] == ["source"] * 2
+    for shard, name in [(0, "both"), (0, "gone"), (1, "gone")]:
+        assert source.primary(shard).call("FUNCTION", "DELETE", name) == "OK"
+    standby.run("promote", standby.address)
+    found = [standby.call("FCALL", name, 1, "a") == 7 for name in ("east", "west", "both", "gone", "later")]
+    assert found == [True, True, True, False, False]

@@ -109,8 +109,18 @@ bool well_formed(std::string_view entries) {
 }
 
 void execute(Call& call, std::string imported) {
-  const std::string entries = keyspace::without_messages(std::move(imported));
+  std::string entries = keyspace::without_messages(std::move(imported));
+  const keyspace::Pairings pairings = call.db.pairings();
+  const keyspace::Cursors cursors = keyspace::cursors_in(call.db.store());
   QUORATE_CHECK(call.db.apply(entries));
+  // B1: an import may replace the library slot, but the slots keep their roles.
+  if (call.db.pairings() != pairings) {
+    std::string tables;
+    keyspace::describe(pairings, tables);
+    keyspace::describe(cursors, tables);
+    QUORATE_CHECK(call.db.apply(tables));
+    entries = fmt::format("{}{}{}{}", kGroupOpening, entries, tables, kGroupClosing);
+  }
   backup_parts(call).replica.executed(entries);
   call.executor.parts().current.wrote = true;
 }

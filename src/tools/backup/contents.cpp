@@ -203,8 +203,7 @@ std::string BackupContents::library_for(const SlotSet& slots) const {
   }
   std::map<std::string, std::string> chosen;
   for (const auto& [shared, library] : nearest) merge_library(*library, chosen);
-  for (const std::string_view own : {keyspace::Holds::kKey, keyspace::kPairingsKey, keyspace::kCursorsKey})
-    chosen.erase(std::string(own));
+  std::erase_if(chosen, [](const auto& item) { return keyspace::is_shards_own(item.first); });
 
   std::string entries;
   keyspace::EntryWriter writer(entries);
