@@ -181,7 +181,8 @@ void Client::refuse(const std::string& error) const {
   const std::string hint = reason == resp::Reason::kNoAuth
                                ? fmt::format(" (set {}PASSWORD, or give a password file)", variable_prefix_)
                                : "";
-  throw RefusedError(reason, address_.text() + ": " + error + hint, access_denied(reason));
+  throw RefusedError(reason, address_.text() + ": " + error + hint,
+                     access_denied(reason) || reason == resp::Reason::kStandbyRead);
 }
 
 Address parse_address(const std::string& text) {

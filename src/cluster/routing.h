@@ -101,7 +101,7 @@ struct Routing : RoutingHead {
   // `recoveries`, unless it may leave out the one that began this tenure, or counts one that has ended it.
   std::optional<std::uint64_t> recoveries_in(ShardId id, Tenure tenure) const {
     const Shard* const own = shard(id);
-    const bool fits = own != nullptr && own->epoch.value >= tenure.value && own->recovery <= tenure;
+    const bool fits = own != nullptr && own->epoch.value >= tenure.value && own->tenure <= tenure;
     return fits ? std::optional(recoveries) : std::nullopt;
   }
   std::vector<const Shard*> updated_shards() const;

@@ -173,14 +173,10 @@ std::optional<Pairing> PairKeeper::shared_role() const {
 
 // It does not wait for writes to be let in, since a lone copy would answer reads meanwhile.
 void PairKeeper::restore_role(Instant now) {
-  if (unpaired_.empty()) return;
-  const std::optional<Pairing> usual = shared_role();
-  if (!usual) return;
+  if (unpaired_.empty() || !parts_.replica.view()->recovery) return;
   follow_contact();
-  const cluster::Routing::Shard* const own = parts_.service.router.routing().shard(shard_);
-  if (!dialling_.contact.valid() || own == nullptr || (!own->recovery && own->epoch.value >= tenure_.value) ||
-      parts_.service.gate({.in_any_role = true}, now) != replication::Gate::kOpen)
-    return;
+  const std::optional<Pairing> usual = dialling_.contact.valid() ? shared_role() : std::nullopt;
+  if (!usual || parts_.service.gate({.in_any_role = true}, now) != replication::Gate::kOpen) return;
   Pairings pairings = pairings_;
   pairings.set(unpaired_, paired_again(*usual, parts_.data.counts().keys == 0));
   write(pairings, keyspace::cursors_in(parts_.data.store()));
