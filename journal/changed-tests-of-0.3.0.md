@@ -17,7 +17,7 @@ A fault test may not be eased. So a model reviewer, which wrote none of the chan
 
 ## Still looser than in 0.2.1
 
-- **`gateway_seeds` at level 2 excuses more closes.** A node's crash or freeze excuses one, since the gateway has no spare link there. So does a `SUBSCRIBE` that is not yet confirmed: in seeds 272 and 396 a client subscribes amid an earlier failure, and is closed with no new one. The likely place is `Subscriber::settle`. No message is lost in silence, but this is a fault of the gateway and not of the test.
+- **`gateway_seeds` at level 2 excuses more closes.** A node's crash or freeze excuses one, since the gateway has no spare link there. A `SUBSCRIBE` that was not yet confirmed used to excuse one too, and no longer does. In seeds 272, 352 and 396 a client subscribed amid an earlier failure, lost its only whole feed, and was closed by `Subscriber::settle`. Such a client is owed no message yet, so the gateway now asks its other feeds where they stand, and those seeds pass.
 - **`gateway_seeds` does not reorder messages at level 2, or on their way to the hub.** The gateway's guard for that was deleted, and 15 of 25 seeds at level 2 pass such messages on out of order. Real nodes promise not to reorder them.
 - **The paused hub's test has `evict-after 2s` in place of 20 s.** With 20 s its subscriber was closed in three runs of three, since a paused replica now stops its hub's channels.
 - **Four tests keep their hub off the shard that they stall**, in `test_gateway_messages.py`, `test_unconfirmed.py` and `test_revoked_subscribers.py`. A `PUBLISH` now waits for its hub's shard by design, so 0.2.1 was more available here.

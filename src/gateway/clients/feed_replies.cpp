@@ -64,7 +64,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
   if (asked.for_places) {
     take_places(asked.key, entry->second, entry->second.feeds[&feed], error ? "" : tokens[0].text);
-    return settle(entry->second, feed.heard_at()) ? user_.on_subscribed("") : void();
+    return settle(asked.key, entry->second, feed.heard_at()) ? user_.on_subscribed("") : void();
   }
   if (!asked.subscribes) return;
 
@@ -102,7 +102,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     feed.ask_whether_late(asked.key);
   locate_feeds(asked.key, entry->second);
   ask_why_cut_short(asked.key, entry->second);
-  if (settle(entry->second, feed.heard_at())) user_.on_subscribed("");
+  if (settle(asked.key, entry->second, feed.heard_at())) user_.on_subscribed("");
 }
 
 }  // namespace quorate::gateway

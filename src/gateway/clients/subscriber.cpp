@@ -235,15 +235,18 @@ void Subscriber::take_up(Feed& feed) {
   }
 }
 
-bool Subscriber::settle(Entry& entry, Instant now) {
+bool Subscriber::settle(const Key& key, Entry& entry, Instant now) {
   const auto is_pending = [&](const auto& placed) {
     const Placement& placement = placed.second;
     const bool ready = placement.confirmed && (placement.located || placement.is_whole(entry.lanes));
     return !ready && (placement.needed || now < entry.awaits_spares_until);
   };
   if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, is_pending)) return false;
-  // A spare that was whole may have been lost meanwhile.
-  if (!entry.has_whole_feed()) return user_.on_subscription_broken(), false;
+  // The whole feed may have been lost meanwhile. The client is owed nothing yet, so another may begin afresh.
+  if (!entry.has_whole_feed()) {
+    for (auto& [feed, placement] : entry.feeds) placement.located = false;
+    return locate_feeds(key, entry), false;
+  }
   entry.awaited = false;
   if (--awaited_ == 0) deadline_ = kNever;
   return awaited_ == 0;
@@ -266,7 +269,7 @@ void Subscriber::place_all(Instant now) {
   for (auto& [key, entry] : entries_) {
     place(key, entry, now);
     close_if_held_too_long(entry, now);
-    subscribed |= settle(entry, now);
+    subscribed |= settle(key, entry, now);
   }
   question_suspects(now);
   ask_about_lost_events();

@@ -156,7 +156,7 @@ class Subscriber {
   bool is_early(const Entry& entry) const { return awaited_ > 0 && entry.command == command_; }
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
-  bool settle(Entry& entry, Instant now);
+  bool settle(const Key& key, Entry& entry, Instant now);
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();

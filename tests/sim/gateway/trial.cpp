@@ -139,10 +139,8 @@ class Trial {
   // failure is no reason, except below protocol level 3.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    // Below level 3, a gateway may also close a client that subscribes amid an earlier failure.
-    const bool owed = subscriber_ != nullptr && (cluster_.has_places() || news_->done());
-    if (owed && !has_skipped_a_message() && !subscriber_is_at_stopped_gateway() && cluster_.keeps_order() &&
-        cluster_.feeds_harmed() == feeds_harmed_before_)
+    if (subscriber_ != nullptr && !has_skipped_a_message() && !subscriber_is_at_stopped_gateway() &&
+        cluster_.keeps_order() && cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
     subscriber_ = &add_application(gateways_.front());
