@@ -36,3 +36,40 @@ ThreadSanitizer failed four tests of upgrades, in `LogWriter::start`. The snapsh
 
 Under `ack-after memory` one write of the log takes megabytes from the ring, while that test's segments end at 256 KB. Such a file stayed whole if a snapshot began anywhere inside it. And once it was recycled, a segment used only its start.
 A write that long now stops where a snapshot begins, and a file that is far longer than a segment is not recycled. Neither rule acts at the default sizes. Of 300 folders, the largest then ended at 4.7 MB. Each rule has a unit test that failed without it.
+
+## Each compaction cost a healthy copy
+
+Under ThreadSanitizer, a rolling upgrade under load dropped healthy replicas as slow about 40 times, and their probations grew until the cluster was not whole once in 90 s. Most took 13 to 24 ms, where the other replica took 2.
+
+The first guess was that the load saturated their threads, and that the truce should excuse that. It was wrong. The load's p99 was either 2 to 5 ms or hundreds of ms, and each node was dropped about every 8.5 s. A profile showed replicas that were a fifth busy, apart from bursts in `Snapshotter::walk`.
+
+A turn of that walk was bounded in bytes: 64 KiB, or up to 16 times that where hashes repeat their names. The next was due 0.5 ms after the last *began*, so a costly walk ran in every turn of the loop, and an answer takes several turns. A shard's copies compact one at a time, so the one at work always stood out.
+
+| Option | Outcome |
+| --- | --- |
+| Do not compare a copy while it compacts | Not built. A large shard compacts for minutes, and longest on a sick disk. Clients would wait as before |
+| Rest for as long as the last turn took | Not built. One turn is already near the bar |
+| Fit the steps to a millisecond of processor time | Chosen. Wall time would shrink the steps of a thread that had only been kept waiting |
+
+One shard under the sanitizer, with 17,000 drivers and 670 ops/s, had four drops in a run of 25 s before, and none in one run after. Its worst second's p99 fell from 712 to 279 ms.
+Without a sanitizer, nine snapshots of 300,000 drivers took the data thread 187 to 230 ms before and 211 to 262 ms after, on a busy machine. They lasted 1.1 to 1.2 s with either build.
+
+The share of the walk that heavy writes call for is still not bounded in time, since the walk must outrun the log.
+
+## Stalls everywhere convicted a primary
+
+With every thread stalled at random for a quarter of the time, tests lost their primaries to findings such as "6 ms, where a replica took 0 ms". The shortest steady test needed a late echo in three quarters of the groups of 0.7 s, and in under half of the other replica's. Chance gives that, and far more often if the examiner is late and so has fewer groups.
+
+The table counts that test's convictions in 1,500 examinations of a healthy primary. They come from `PathTest` alone, fed with such stalls at all three nodes, and with no early acquittal.
+
+| Stalls, and the gap between echoes | Three quarters of the groups | Nine tenths | Every group, as now |
+| --- | --- | --- | --- |
+| 3 to 30 ms, 4 ms | 8 | 1 | 0 |
+| 3 to 30 ms, 8 ms | 115 | 9 | 2 |
+| 3 to 200 ms, 4 ms | 33 | 3 | 1 |
+| 3 to 200 ms, 8 ms | 303 | 72 | 24 |
+
+Amid the first row's noise, a true delay of 20 ms is found after a median of 794 ms, where it was 771. The 95th percentile went from 1,469 to 1,690 ms.
+Of 101 rows of the scorecard, for sick primaries and for noise, three changed: the median for a starved primary rose by 2 to 15 ms.
+
+Four long stalls in a row still count as a stutter, which convicted 40 and 90 times in the last two rows. The rules for followers are unchanged, and neither change was tried on the noisy real machines.
