@@ -22,7 +22,11 @@ reading, and none was timed.
 | A client's number in the tag | The node would need every gateway's table of clients, and reads have no tag |
 | A prefix, `GATEWAY FOR client` | Chosen. It has no state and no reply, so a resend to a new primary needs nothing more |
 
-The prefix adds about 45 bytes and the client's name. `SET` and the fast commands go without it up to 4 KiB.
+The prefix adds about 45 bytes and the client's name. `SET` and the fast commands go without it up to 4 KiB. [MONITOR's entry](monitor.md) has the rates before and after.
+
+The extra bytes changed every simulated gateway's schedule, and seed 9 of the replacements then failed. A new client had been passed to the
+second gateway before it subscribed, and the trial stopped that gateway. The judge now allows that close, which explained 8 of 9 failures in
+2,399 seeds. The other, seed 2001 at the time, closed a subscriber about 2 s into a node's freeze of 3.8 s. Its cause was not confirmed.
 
 ## The user in the slow log
 

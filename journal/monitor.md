@@ -19,6 +19,17 @@ These choices were made by reading, and their rivals were not built.
 | Whole values, as in Redis? | No. A binary value of 512 MB would make a line of 2 GB. The slow log's shortening is shared, with larger limits |
 | Watch only the primaries? | No. The tool would miss a new primary's first commands |
 
+`bench/monitor` gave these thousands of operations a second on 32 quiet cores. The programs ran alternately, and "before" has no history either.
+
+| Program | Directly | Through a gateway |
+| --- | --- | --- |
+| Before | 500, 429, 339 | 292, 249, 232 |
+| No watcher | 479, 427, 443 | 249, 242, 237 |
+| A pattern that matches nothing | 465, 502, 417 | 248, 234, 248 |
+| Every command | 223, 220, 205 | 140, 131, 116 |
+
+The runs differ too much to show or rule out a cost of a few percent with no watcher. Each line costs a `getpeername` and a copy of its words. That path was left simple, since a pattern avoids it.
+
 The first tool never ended behind `head`. A write to a line-buffered stream reports no error when its flush fails, so the tool now asks the stream.
 
 ## The count of keys
