@@ -35,6 +35,7 @@ void restore_backup(const fs::path& folder) {
 std::string corrupt(const fs::path& folder, Random& random) {
   std::vector<fs::path> files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    if (entry.path().stem() == "events") continue;  // No promise depends on the history.
     if (entry.is_regular_file() && entry.file_size() > 0) files.push_back(entry.path());
   }
   if (files.empty()) return "no file to spoil";
