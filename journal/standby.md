@@ -44,6 +44,13 @@ Asking the other side for the role would have left that shard either wrong or do
 
 No test of real processes caught a copy that was applied in place, since the gap lasts a few milliseconds. The follower was therefore split, and its `Mirror` is checked after every batch.
 
+Two more cases were run once with real processes, and both halted with the confirmed write kept: a lost roll, followed by a resharding of the halted standby, and a shard that was recovered and retired while the standby was down.
+
+## The pause of a staged copy
+
+A former source of three copies was turned round, with one slot of 760,000 keys and 191 MB. The copy was halved down to that slot. Its primary answered no `PING` for 0.77 s, and kept the lead.
+That is one run, on three cores of a busy machine.
+
 ## The library slot
 
 A model tester found two faults. `restore --replace` emptied the library slot, and the pairing with it. Every import now puts the pairing back in the same group.
