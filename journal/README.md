@@ -160,7 +160,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [load-generator](load-generator.md) | Check answers while generating load |
 | [drills-that-can-fail](drills-that-can-fail.md) | Run the drills against broken servers |
 | [strict-tests](strict-tests.md) | Restore eased checks, and keep failed seeds as plans |
-| [manual-against-the-brief](manual-against-the-brief.md) | Settle each contradiction towards the stronger promise |
+| [manual-against-the-requirements](manual-against-the-requirements.md) | Settle each contradiction towards the stronger promise |
 | [strict-drills](strict-drills.md) | Cut the drills' power under a drive that loses its cache |
 | [checks-read-again](checks-read-again.md) | Take the excuses out of the sick drills and the gateway's simulator |
 | [changed-tests-of-0.3.0](changed-tests-of-0.3.0.md) | A second reading of each test that 0.3.0 changed |
@@ -182,7 +182,7 @@ These say what was measured or found at one commit.
 
 ## Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../docs/known-issues.md).
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are among [the known issues](../docs/known-issues.md).
 
 - [The side that a recovery left out went on taking writes](bug-abandoned-side-goes-on.md)
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)

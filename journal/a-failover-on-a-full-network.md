@@ -15,7 +15,7 @@ The events showed two things:
 
 ## Echoes
 
-`simulate --lose-rack kill --nodes 210 --latency 20000 --queue 1000 --capacity N` showed that this round had made the network's limit come sooner. At 1,500 packets a second for each host it sent 107,000 echoes, which 56c292e
+`simulate --lose-rack kill --nodes 210 --latency 20000 --queue 1000 --capacity N` showed that the changes for this release had made the network's limit come sooner. At 1,500 packets a second for each host it sent 107,000 echoes, which 56c292e
 does not have. When a rack dies, every stream that it touches stalls, so its candidate examines the primary with 1,000 datagrams a second. That delays more streams, whose candidates join in.
 
 Each cell is the worst shard's outage in seconds, over seeds 1 to 5 (1 to 3 for 56c292e). "Down" means that some shard had taken no write after 10 s.
@@ -32,7 +32,7 @@ Each cell is the worst shard's outage in seconds, over seeds 1 to 5 (1 to 3 for 
 
 The first guesses, in the third row, were all about probes, which are most of the traffic in a collapse. They are its effect.
 
-The last row was landed, and an independent review took two thirds of it back within ten minutes. Beside a spare that restarted every 1.3 s, 13 of 20 sick primaries were never replaced, against 1. A node that lost 45% of its
+The last row was landed, and a model tester's review took two thirds of it back within ten minutes. Beside a spare that restarted every 1.3 s, 13 of 20 sick primaries were never replaced, against 1. A node that lost 45% of its
 datagrams was declared FAIL 165 times in 100 seeds, against 86. Those faults are likelier than a network within a tenth of its limit.
 
 Spacing alone let an examination whose echoes were all lost last 19 s, which a story caught. So one ends when the control's round trip passes about 200 ms.

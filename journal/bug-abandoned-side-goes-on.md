@@ -1,6 +1,6 @@
 # The side that a recovery left out went on taking writes
 
-A model tester found it by holding the manual against the brief.
+A model tester found it by holding the manual against the requirements.
 
 **How it showed.** Two racks of three were paused, and `recover` replaced their voters. They woke, and with the network whole both sides acknowledged writes for one slot, for good.
 

@@ -10,4 +10,4 @@ Bug: commands-cut-off-primary-strands-blocked-clients. A model tester found it.
 
 **Cost.** If the replicas had only stalled, the waiting clients are redirected needlessly, and lose their places in the queue.
 
-**Test.** `test_a_primary_that_is_cut_off_sends_its_waiting_clients_away` in `tests/cluster/test_blocking.py` timed out without the fix. The tester's script passes.
+**Test.** `test_a_primary_that_is_cut_off_sends_its_waiting_clients_away` in `tests/cluster/test_blocking.py` timed out without the fix. The model tester's script passes.

@@ -13,7 +13,7 @@
 **Test.** `Moves.ABlockedPathBetweenTwoPrimariesIsGoneRound`.
 
 Where no replica can go round it, `quorate status` said that nothing was wrong. The source now shows a `stalled` problem from its fourth failed try until a range gets through, and `quorate reshard` prints it
-(`Moves.StatusNamesABlockedPathThatNothingCanGoRound`, and the tester's script). The move itself still needs the path.
+(`Moves.StatusNamesABlockedPathThatNothingCanGoRound`, and the model tester's script). The move itself still needs the path.
 
 ## A detour that lost large messages
 

@@ -17,7 +17,7 @@ A stand-in's error for `KEYS` is now a final reply, so it no longer counts as an
 
 The draft of 0.3.0 checked that the sets were equal, which made a read start again and could leave `FLUSHALL` in doubt.
 
-A tester then found that an abandoned move left its library at a new shard, where later changes missed it. A shard with no slots now drops its library as a move begins.
+A model tester then found that an abandoned move left its library at a new shard, where later changes missed it. A shard with no slots now drops its library as a move begins.
 
 Another found that a replica answered `READONLY` to a `SCRIPT FLUSH` that its slow primary then ran. With no answer in `hold-time` it now says `INDOUBT`.
 If the link breaks, it still sends the command again, and may refuse it in the end although the first try ran.
@@ -37,7 +37,7 @@ The gateway took the first answer to cover those slots for good. Now every shard
 That costs an `INDOUBT` where a new shard inherits a change that cannot be repeated, such as a `FUNCTION DELETE`, while the command still waits for another shard.
 A gateway that has not yet heard of the new shard when the last answer comes could still miss it, which the next section mends.
 
-`test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it` failed without the fix, and the tester's script passes.
+`test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it` failed without the fix, and the model tester's script passes.
 
 ## A new shard of which the gateway has not heard
 

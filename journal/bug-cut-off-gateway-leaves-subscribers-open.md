@@ -19,7 +19,7 @@ That link now stays until its node has confirmed the end of the subscription. It
 And after a cut, publishers resumed before a subscriber's dial was answered. They now wait for such a link, for up to 5 s.
 `tests/cluster/test_message_order.py` has both. The second test failed once in twenty runs at first. By reading, a message that came in the same turn as the new map did not wait at all, and now it does.
 
-The same tester found the other half of each: the old link's backlog from another node, and a new link that was open already. Both rules now cover those.
+The same model tester found the other half of each: the old link's backlog from another node, and a new link that was open already. Both rules now cover those.
 
 [A later fix](bug-moving-subscribers-miss-messages.md) replaced the rule of 5 s, and covers the failure of both nodes.
 

@@ -21,7 +21,7 @@ Most of this comes from an unlanded draft. The checks of the target, the reset a
 A long `CLIENT PAUSE` only parks writes, a cluster refuses `REPLICAOF`, and taking rights from users leaves new users free. So the fence adds a million to
 `min-replicas-to-write`, at replicas too, and `quorate unfence` needs no saved state. Quorate had no way to refuse writes, so the fix needs the setting `read-only`. It is checked
 where a command runs, so that a gateway's repeat of an earlier write still gets its reply. Only Ctrl-C raises the fence, since a machine's signal must not take a service down.
-At first SIGTERM raised it after 50 ms of silence, and a model tester fenced a live source that way. The same tester found that `unfence` passed over a replica that was down; it now fails and names it.
+At first SIGTERM raised it after 50 ms of silence, and a model tester fenced a live source that way. The same model tester found that `unfence` passed over a replica that was down; it now fails and names it.
 
 ## Costs, and what is left
 
@@ -33,7 +33,7 @@ At first SIGTERM raised it after 50 ms of silence, and a model tester fenced a l
 
 ## Tests
 
-Four of the testers' scripts cannot pass as they are. Three send one SIGINT and wait for an exit, and one counts deletions that the fence refused. With Ctrl-C repeated, and only acknowledged deletions counted,
+Four of the model testers' scripts cannot pass as they are. Three send one SIGINT and wait for an exit, and one counts deletions that the fence refused. With Ctrl-C repeated, and only acknowledged deletions counted,
 three of them passed. In the partition the tool went on waiting, and named the two primaries.
 
 `test_fence.py`, `test_sound_target.py`, `test_sparing_the_source.py` and `test_cut_over.py` in `tests/migration/`. Those of the last that expect an exit with 1 now send SIGTERM,

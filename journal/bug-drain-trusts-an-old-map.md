@@ -11,7 +11,7 @@ A model tester found both.
 
 **Cost.** A drain ends one round trip later, and not at all while the voters have no majority.
 
-**Tests.** `Survivors.ANodeThatIsCutOffCallsNoOtherSafeToStop` and `test_the_end_of_a_drain_does_not_count_a_node_that_was_not_told` failed without the fixes. Both of the tester's scripts pass.
+**Tests.** `Survivors.ANodeThatIsCutOffCallsNoOtherSafeToStop` and `test_the_end_of_a_drain_does_not_count_a_node_that_was_not_told` failed without the fixes. Both of the model tester's scripts pass.
 
 ## The second fix
 
@@ -31,4 +31,4 @@ The drain had its own rule for seats. It now shares `need_for` with SIGTERM. Eac
 **Cost.** The last request of a drain waits for `node-timeout` if one of its nodes is dead. A node that cannot reach some live primary calls no drain done, and says to ask another.
 `--undo` exits with 1 if a node was FAIL and could not be told.
 
-**Tests.** The two `Drain` stories failed before the fix. The switches `U3_records` and `U3_own_word` are caught. The tester's scripts passed, the first in three runs of three, one of them with a freeze.
+**Tests.** The two `Drain` stories failed before the fix. The switches `U3_records` and `U3_own_word` are caught. The model tester's scripts passed, the first in three runs of three, one of them with a freeze.

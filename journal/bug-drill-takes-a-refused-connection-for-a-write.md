@@ -8,4 +8,4 @@
 
 **Fix.** That error is a refusal, so the checker now requires that its request had no effect. It costs nothing.
 
-**Test.** `test_a_connection_that_finds_no_seat_loses_no_write` failed without the fix. The tester's script passes.
+**Test.** `test_a_connection_that_finds_no_seat_loses_no_write` failed without the fix. The model tester's script passes.

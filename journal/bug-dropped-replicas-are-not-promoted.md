@@ -27,10 +27,10 @@ A node that finishes a full copy of lone writes just before an eligible copy tak
 **What failed on the way.** A model tester found that a lone primary ran every read of over half a second and then refused it. It gave up on the voters as soon as it was no longer fresh, and the read itself had used that time up.
 It now waits 2 s from its question, less its own stalls. `test_a_lone_primary_answers_a_slow_read` shows it.
 
-That tester also saw a key come back that a lone primary had shown as expired: the eligible heir lacked its deletion, and its clock was 0.1 s earlier. Such a deletion is now a lone write, as `test_a_lone_primary_shows_no_expiry_that_its_heir_would_lack` checks.
+That model tester also saw a key come back that a lone primary had shown as expired: the eligible heir lacked its deletion, and its clock was 0.1 s earlier. Such a deletion is now a lone write, as `test_a_lone_primary_shows_no_expiry_that_its_heir_would_lack` checks.
 So while a copy is eligible, a key that expires gives `TRYAGAIN`. The first read of it also fails the reads that wait for the voters beside it, and scripts and scans are refused from then on. A wait of a second in the heir would have cost less, but would not cover clocks that are set back.
 
-Three more finds of that tester came from rules that looked only at in-sync replicas.
+Three more finds of that model tester came from rules that looked only at in-sync replicas.
 
 - After a cold renewal on two older folders, a lone primary that had been cut off and replaced went on, and an acknowledged write was set aside. R5 had asked its replicas, of which it had none. A record in question with an eligible copy now ends its primary's copy, so that the logs are compared (`DoesNotOutliveItsHeirOnTheWordOfOlderVoters`).
 - A lone primary that was cut off stayed ready and named itself. After 3 s with no word from the voters it now counts as cut off, and sends clients to the replicas that it dropped (`KnowsWhenItIsCutOff`).

@@ -12,7 +12,7 @@
 Each further recovery of that side uses up 116 days, as a model tester showed. It has to pass the cold starts that its own survivors missed, so any margin that it takes can outrun a later side.
 A clock that outran one cold start a second would pass 2^53 in ten days.
 
-**Tests.** `Recovery.EpochsPassThoseOfColdStartsThatTheSurvivorMissed`, and the tester's script.
+**Tests.** `Recovery.EpochsPassThoseOfColdStartsThatTheSurvivorMissed`, and the model tester's script.
 
 ## The margins compounded
 

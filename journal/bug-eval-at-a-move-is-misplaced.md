@@ -8,7 +8,7 @@
 
 **Test.** `test_an_eval_that_follows_its_slot_is_not_taken_for_one_at_the_source` failed without the fix. Its first form paused the gateway, and passed without it.
 
-**What was left.** The tester's script still got 9 errors, where it got 41. By reading, the others are scripts that reach the source after it has sent its scripts to the target, and whose `EVALSHA` then follows a slot there.
+**What was left.** The model tester's script still got 9 errors, where it got 41. By reading, the others are scripts that reach the source after it has sent its scripts to the target, and whose `EVALSHA` then follows a slot there.
 
 ## The second fix
 
@@ -20,4 +20,4 @@ The gateway's simulator confirmed that reading. Its scenario `evalsha_follows_a_
 | Always send `EVAL` | Rejected. Each call would carry the body, and the node would hash it |
 | The request shares the cached body, and goes as an `EVAL` to any shard but the one that is known to have the script | Chosen. It needs nothing from nodes, and costs a reference count |
 
-The tester's script stops at its first errors. It got 2 with the old program, and none in three runs with the new one.
+The model tester's script stops at its first errors. It got 2 with the old program, and none in three runs with the new one.

@@ -3,9 +3,9 @@
 A model tester found both forms.
 
 **How it showed.** A write got `INDOUBT`, and the connection logged in as another user and overwrote the key. The first write then arrived, and ran.
-If the shard had not seen the first user's session yet, all of her clients at that gateway got `NOPERM` for five minutes.
+If the shard had not seen the first user's session yet, all of that user's clients at that gateway got `NOPERM` for five minutes.
 
-**Cause.** The second user's write named [the fence](bug-write-in-doubt-runs-late.md). A session belongs to one user, so the node passed over that fence, or made the session his.
+**Cause.** The second user's write named [the fence](bug-write-in-doubt-runs-late.md). A session belongs to one user, so the node passed over that fence, or gave the session to the second user.
 
 **Fix.** At a change of user, the gateway cancels the connection's fences under the old login, and the new user's writes to those slots wait for that.
 Letting the node take any user's fence would have been shorter, but it would let one user cancel another's writes.

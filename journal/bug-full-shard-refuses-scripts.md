@@ -12,8 +12,8 @@ Nothing is stored while the disks are full. Then, and past the bound, one shard 
 
 **Cost.** A shard can pass `maxmemory` by 4 MiB more. While it is full, each script that is new to it takes one pass over the others' sizes.
 
-**Tests.** `test_a_full_shard_keeps_no_script_from_the_others` failed without the fix. `ScriptTest.AFullShardStillStoresAFewMegabytesOfScripts` and `AScriptThatFindsNoRoomUndoesItsTransaction` cover the bound. Both of the tester's scripts pass.
+**Tests.** `test_a_full_shard_keeps_no_script_from_the_others` failed without the fix. `ScriptTest.AFullShardStillStoresAFewMegabytesOfScripts` and `AScriptThatFindsNoRoomUndoesItsTransaction` cover the bound. Both of the model tester's scripts pass.
 
 **What failed on the way.** A model tester put `SCRIPT LOAD` before an `EVAL` in a transaction, and filled a shard of 20 MiB to 120. The load counted as a first write, after which a request may not be stopped for memory.
-Not counting it so was not enough, as another tester showed with a `DEL` of a missing key behind it. So a full shard stores no script in a transaction, as before (`ScriptTest.LoadingAScriptDoesNotLetAnotherGrowAFullShard` and its sibling).
-The first form also let `SCRIPT LOAD` write on full disks. The tester filled disks of 48 MB to the last byte by loading and flushing, so that part was taken back (`ScriptTest.NoScriptIsWrittenWhileTheDisksAreFull`).
+Not counting it so was not enough, as another model tester showed with a `DEL` of a missing key behind it. So a full shard stores no script in a transaction, as before (`ScriptTest.LoadingAScriptDoesNotLetAnotherGrowAFullShard` and its sibling).
+The first form also let `SCRIPT LOAD` write on full disks. The model tester filled disks of 48 MB to the last byte by loading and flushing, so that part was taken back (`ScriptTest.NoScriptIsWrittenWhileTheDisksAreFull`).

@@ -14,7 +14,7 @@ When a shard's epoch changes, a blank line finds out the links that a power cut 
 
 The first version withdrew a key's subscription while its slot had no owner in the map, and lost that key's events in 7 runs of 16.
 
-A tester then got a message through behind 40 KB of other writes. The failure now covers all input that has reached the machine by the time that its error leaves.
+A model tester then got a message through behind 40 KB of other writes. The failure now covers all input that has reached the machine by the time that its error leaves.
 
 **Cost.** A write and its message take two round trips. Pipelined `FCALL`s for different slots run one after another. A subscriber to one key's events takes a link to every node.
 

@@ -14,4 +14,4 @@ A model tester found three forms.
 
 **Cost.** While some slot is closed, each page asks the gate about the slots before it.
 
-**Test.** `test_a_gateways_scan_stops_before_the_slots_of_a_restore` in `tests/cluster/test_restore_guards.py` failed without the fix. The tester's three scripts pass.
+**Test.** `test_a_gateways_scan_stops_before_the_slots_of_a_restore` in `tests/cluster/test_restore_guards.py` failed without the fix. The model tester's three scripts pass.

@@ -12,5 +12,5 @@ Its confirmation still dates from the round's start, so it claims no more than b
 **Cost.** None was seen.
 
 **Test.** `test_a_node_that_starts_does_not_pile_handshakes_on_a_peer_that_is_slow` in `tests/cluster/test_links.py` counted five connections to each peer without the fix.
-The tester's script with 90 nodes, at a raised priority on a busy machine, served after 7.7 s and 2,583 connections. The old code did not serve in 42 s, and made 12,118.
+The model tester's script with 90 nodes, at a raised priority on a busy machine, served after 7.7 s and 2,583 connections. The old code did not serve in 42 s, and made 12,118.
 With no raised priority, on cores that were oversubscribed several times, the new code did not serve in 62 s and the old took 55 s. Handshakes still run on the data thread.

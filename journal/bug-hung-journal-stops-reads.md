@@ -8,4 +8,4 @@
 
 **Cost.** Each sync wakes that thread, which gives back much of what [syncing-without-a-thread](syncing-without-a-thread.md) gained. That was not measured again.
 
-**Tests.** `test_the_data_thread_starts_no_write_itself` fails without the flag. With the tester's script, which needs root, the longest `PING` in 60 hangs took 0.01 s; without the fix the fourth hang took 2.07 s.
+**Tests.** `test_the_data_thread_starts_no_write_itself` fails without the flag. With the model tester's script, which needs root, the longest `PING` in 60 hangs took 0.01 s; without the fix the fourth hang took 2.07 s.

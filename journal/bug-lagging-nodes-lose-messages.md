@@ -24,4 +24,4 @@ To close subscribers at each such failure would close those of every busy channe
 
 **Cost.** More subscribers are closed, some of which missed nothing: all of a lane's at a node whose former hub stalls from 1.5 to 3 s after a change, and those of a channel whose message is late at a former hub.
 
-**Tests.** `tests/cluster/test_hub_changes.py`. The tester's script lost none in 14 stops of a primary and 12 of a rack.
+**Tests.** `tests/cluster/test_hub_changes.py`. The model tester's script lost none in 14 stops of a primary and 12 of a rack.

@@ -7,7 +7,7 @@ Bug: large_replies_of_writes_pass_the_memory, which [the fix for reads](bug-gate
 **Cause.** A write was thought not to be repeatable, so its reply came unasked.
 
 **Fix.** Scripts, transactions and most pops already run under [an undo log](undo-log.md). The node now rolls one back if its reply is too large, and answers `LARGE` as it does for a read.
-The other writes that return a value open the log when that value is large. The tester's client now got all 100 replies, with a peak of 33 MB in one run.
+The other writes that return a value open the log when that value is large. The model tester's client now got all 100 replies, with a peak of 33 MB in one run.
 
 Keeping the reply at the shard until the client has room was considered. It would hold back the session's floor, which is what sank the first fix for reads.
 

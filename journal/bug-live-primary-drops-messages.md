@@ -13,8 +13,8 @@ To keep the messages while the tenure lasts would not have helped the primary th
 
 **What failed on the way.** Closing the gateway's link was not enough for shard channels and notifications. A slow primary leaves the gateway's map, so the link's end passed for its failure. The node now pushes `lost` first.
 
-The tester also saw a stopping node take with it the messages that it held for a new hub. A node now waits up to a second for its hubs after it has closed its clients.
+The model tester also saw a stopping node take with it the messages that it held for a new hub. A node now waits up to a second for its hubs after it has closed its clients.
 
 **Cost.** Subscribers are also closed when the write turns out not to have run, and runs again. A gateway's `SUNSUBSCRIBE` can wait for a round, and a node's stop for a second.
 
-**Tests.** `tests/cluster/test_dropped_messages.py`. The tester's two scripts pass.
+**Tests.** `tests/cluster/test_dropped_messages.py`. The model tester's two scripts pass.

@@ -10,4 +10,4 @@ filled but not handed over, and the part of a record that a TLS session held.
 **What failed on the way.** The first fix added undecrypted bytes to a position in plain text, which reached past the last request, and ended the refusal when the connection ran dry. A second model tester kept it from running dry
 with a `BLPOP`: the start of the retry was refused and its rest ran. `test_the_framing_of_tls_does_not_carry_a_refusal_into_the_retry` fails on that fix.
 
-**Test.** `test_a_long_pipeline_keeps_its_order_through_a_refusal` failed before the fix with io_uring, with TLS and with both, and checks the retry too. The tester's script went from 5 of 5 pipelines to 0 of 5.
+**Test.** `test_a_long_pipeline_keeps_its_order_through_a_refusal` failed before the fix with io_uring, with TLS and with both, and checks the retry too. The model tester's script went from 5 of 5 pipelines to 0 of 5.

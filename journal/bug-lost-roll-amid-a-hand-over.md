@@ -15,7 +15,7 @@ A mark in the target's log was the other choice. A snapshot would lose it, and a
 **What that broke.** A model tester dropped the datagrams between the target's primary and one replica, and the range was never added.
 A repeat now also goes by way of each voter in turn, and so does a replica's word under R5. `Moves.OneBadPathInTheTargetStopsNoRange` and `OlderFolders.OneBadPathKeepsNoRecordInQuestion` show it.
 
-The same tester gave one replica a slow disk under `ack-after memory`, and each range waited for it. After a second it is now dropped, if the shard can spare it.
+The same model tester gave one replica a slow disk under `ack-after memory`, and each range waited for it. After a second it is now dropped, if the shard can spare it.
 `Moves.AReplicaThatIsSlowToSaveTheDropHoldsNoRangeUpForLong` shows it.
 
 **Test.** `Survivors.ALostRollLeavesARangeWithTheTargetThatHasServedIt`. No model has `recover`.

@@ -9,7 +9,7 @@ So it reopened the range if another of its ballots had been out when the copy en
 
 **Fix.** The View names the move for as long as the source's own record leaves it undecided. Only the target's address depends on news of the target, and it is needed only to begin. Both ways in are closed, and the comparison of epochs is gone. It costs nothing.
 
-**Tests.** In `models/move.pml` the source now learns of its drop late, and `DRAFT_S15_TARGET_NEWS` breaks `one_owner`. The story `a_source_hears_of_the_targets_addition_first` plays the tester's sequence,
+**Tests.** In `models/move.pml` the source now learns of its drop late, and `DRAFT_S15_TARGET_NEWS` breaks `one_owner`. The story `a_source_hears_of_the_targets_addition_first` plays the model tester's sequence,
 and loses an acknowledged write under `S15_own_record`, which builds the View as before.
 
 An earlier draft kept the old rule and added a second field to the View. That left a transfer which was still draining without its deadline whenever the target's primary was unknown.

@@ -28,7 +28,7 @@ A model tester then found three faults of shard channels, each of which has a te
 
 Keyspace notifications had the last fault too. Their links have no end of a subscription to wait for, so the gateway asks a former primary one more question.
 
-**Closed for nothing.** The same tester's rolling restart closed 1,843 of 2,000 subscribers that had missed nothing. They had no spare link, or an unproven one, and their primary left the map and exited before they had moved.
+**Closed for nothing.** The same model tester's rolling restart closed 1,843 of 2,000 subscribers that had missed nothing. They had no spare link, or an unproven one, and their primary left the map and exited before they had moved.
 A link at a node that has left the map now stays while no other is whole, and a node that is stopping waits while gateways ask it for that proof. So SIGTERM takes 0.4 s longer at a node that feeds a gateway, and up to 5 s.
 The first version of the question about a hand-over also closed shard subscribers in a rolling restart, since their old link was dropped as its node left the map. That link now has a second to answer.
 A subscriber to notifications that has no spare links is still closed at each change of primary, whether or not it has missed one.

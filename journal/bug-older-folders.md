@@ -56,6 +56,6 @@ or one older folder could make the voters forget a record. `test_older_folders.p
 
 A model tester then rolled every shard back with two older voters and a rack that had been cut off: its copies were live, knew nothing of their eviction, and counted as witnesses.
 The first cure left two cases open, and [R5](bug-running-copy-after-a-cold-renewal.md) has replaced it.
-The same tester found that a primary which lives through a cold renewal kept its tenure, so that its shard needed all its nodes even after `kill -9`. It now marks its record.
+The same model tester found that a primary which lives through a cold renewal kept its tenure, so that its shard needed all its nodes even after `kill -9`. It now marks its record.
 
 The first version waited for a dropped copy's node after every loss of power. An existing story showed that to be needless when the voters remember and a log has the tenure that dropped it.

@@ -16,7 +16,7 @@ The test of reserved seats expected a user with no seat at all to be refused, wh
 
 **What failed on the way.** Another model tester filled the 32 reserved seats with a user who may run one administrator's command, and then no one could log in to claim a share. Eight more seats are now only for connections on trial.
 `test_a_user_who_fills_the_reserved_seats_keeps_no_other_out` failed without that.
-That tester also took half of the seats by claiming each as the open `default` user and then logging in as another. A seat now counts for the user who claimed it (`test_a_second_login_takes_no_second_share`).
+That model tester also took half of the seats by claiming each as the open `default` user and then logging in as another. A seat now counts for the user who claimed it (`test_a_second_login_takes_no_second_share`).
 
 ## At a gateway
 

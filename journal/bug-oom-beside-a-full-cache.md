@@ -11,6 +11,6 @@ A model tester found it.
 At first the steps that free a collection earned nothing, and another model tester got the same refusals from a cache of hashes.
 A unit of work for each 8 bytes also paid only where nearly every expiring key was evictable, so a byte now earns two.
 
-**Cost.** The write after a large one can wait for the search, which a tester saw take 0.5 s after 8 MB on a busy machine. Values of many megabytes in a row can still outrun the eviction of tiny keys.
+**Cost.** The write after a large one can wait for the search, which a model tester saw take 0.5 s after 8 MB on a busy machine. Values of many megabytes in a row can still outrun the eviction of tiny keys.
 
 **Test.** `test_eviction_keeps_pace_with_large_values` in `tests/cluster/test_eviction.py` failed without the fix.

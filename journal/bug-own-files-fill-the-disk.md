@@ -17,7 +17,7 @@ The bound of 3.5 times the data was also false for a large shard, whose log coul
 
 **Cost.** A shard whose disks hold less than about 2.4 times its data now gets `OOM`, where it used to run on until its log had filled them for good. Small disks see more snapshots. Each folder takes 1 MiB more.
 
-**Tests.** All of `tests/cluster/test_full_disks.py` fails without the fix, and the three testers' scripts now pass.
+**Tests.** All of `tests/cluster/test_full_disks.py` fails without the fix, and the three model testers' scripts now pass.
 
 **What that missed.** If another program filled every disk with a write under way, the shard still served nothing. The primary took the followers that owed it a sync for out of reach, and sent clients to one, which sent them back.
 It then tried to go on alone, which waits for a sync of its own log. Now it does neither while its own log fails and every follower confirms its rounds (`FullDisks.AShardServesReadsThoughAWriteIsStuckOnEveryCopy`).

@@ -8,7 +8,7 @@ A gateway that lacked `--tls-ca-file` did the same with its clients' passwords.
 **Fix.** Without TLS, a tool first sends `HELLO`, on which such a node hangs up. A gateway does so until it has met its cluster. With `--tls-ca-file`, the tools speak plainly to
 a first address that is a plain gateway on loopback. `hotkeys` fails if no node answers.
 
-The tester's script also wants the tools to work with no authority given. They cannot check the nodes' certificates then, so they fail and name the option.
+The model tester's script also wants the tools to work with no authority given. They cannot check the nodes' certificates then, so they fail and name the option.
 
 **Cost.** One more round trip for each connection of a tool.
 

@@ -10,7 +10,7 @@ A model tester found it.
 
 **Cost.** The operator must set the clock right, or start another host, before a recovery.
 
-**Test.** `test_recover_makes_no_node_lead_by_a_disputed_clock` in `tests/cluster/test_clocks.py` failed without the fix, where the command replaced the roll and said nothing of clocks. The tester's script now meets the refusal. The founding of a shard has no test of its own.
+**Test.** `test_recover_makes_no_node_lead_by_a_disputed_clock` in `tests/cluster/test_clocks.py` failed without the fix, where the command replaced the roll and said nothing of clocks. The model tester's script now meets the refusal. The founding of a shard has no test of its own.
 
 **What failed on the way.** A dispute was at first remembered for good, and another model tester found `recover` refused after the host with the wrong clock had died. Only the hosts that answer now can refuse it, and a new roll forgets the others.
 `test_recover_is_not_refused_for_the_clock_of_a_host_that_has_died` failed without that.

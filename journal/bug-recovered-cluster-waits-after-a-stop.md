@@ -12,7 +12,7 @@ could never return. With two, the roll was not renewed. After `kill -9` the same
 
 **Cost.** Such a stop leaves a small file for each voter in shared memory.
 
-**Tests.** `Recovery.ARecoveredClusterComesBackFromACleanStop` and `Recovery.ARecoveredClusterSaysWhomToForgetAfterAPowerCut` fail without the fix. The tester's script passes in both forms.
+**Tests.** `Recovery.ARecoveredClusterComesBackFromACleanStop` and `Recovery.ARecoveredClusterSaysWhomToForgetAfterAPowerCut` fail without the fix. The model tester's script passes in both forms.
 
 **What cannot be fixed.** After a reboot the wait remains, until the nodes are forgotten. Passing over them for good was modelled first, and loses a write (`restore`, `DRAFT_R3_LEFT_OUT`).
 In one history the survivors' folders are intact. In the other they were copied just after the recovery, an empty node then took a lost one's place, and it holds later writes but is slow to start.

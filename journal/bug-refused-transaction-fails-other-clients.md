@@ -10,4 +10,4 @@ A model tester found it. It is in 1ca9f06 too.
 
 **What failed.** Merely not passing the refusal on made `EXEC` say "previous errors", from which neither the client nor the gateway could tell that memory was the cause.
 
-**Test.** `test_a_transaction_that_finds_no_memory_fails_no_other_client_of_its_gateway` in `tests/cluster/test_refusals.py` failed without the fix. The tester's script passes.
+**Test.** `test_a_transaction_that_finds_no_memory_fails_no_other_client_of_its_gateway` in `tests/cluster/test_refusals.py` failed without the fix. The model tester's script passes.

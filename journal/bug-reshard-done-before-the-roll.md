@@ -12,4 +12,4 @@ A model tester found it.
 
 **Test.** `test_the_nodes_that_a_shrink_frees_can_be_killed_as_soon_as_it_is_done` in `tests/cluster/test_administration.py`. It is a race, so without the fix it failed in 3 runs of 6. With it, 20 runs passed.
 
-**What failed on the way.** At first it waited with no limit, and also beside voters of 0.2.0, which want other seats. Another model tester found that a shrink then never returned. Only that tester's script shows it.
+**What failed on the way.** At first it waited with no limit, and also beside voters of 0.2.0, which want other seats. Another model tester found that a shrink then never returned. Only that model tester's script shows it.

@@ -7,7 +7,7 @@ And an administrator who could restore under 1ca9f06 got `NOPERM` for `TIME`.
 
 **Causes.** The advice named a shard, where what was lost is slots. The tool had begun to ask for the cluster's time, to leave out expired keys.
 
-**Fix.** `recover` prints the restore command with the slots that it emptied, and the manual says to use it. `--shard` still means the slots that the shard has now, so the tester's script, which follows the old advice, still shows them rolled back.
+**Fix.** `recover` prints the restore command with the slots that it emptied, and the manual says to use it. `--shard` still means the slots that the shard has now, so the model tester's script, which follows the old advice, still shows them rolled back.
 A user who may not ask for the time loads every key, and the nodes expire them. The sizes that such a restore checks then count expired keys too.
 
 **Tests.** The last two of `tests/cluster/test_restore_guards.py` failed without the fixes.

@@ -12,5 +12,5 @@ The second is decided at the shard, and not by comparing status as `migrate` doe
 
 **Cost.** A silent primary still holds a restore up for 30 s. A recovery that lost nothing also stops it.
 
-**Tests.** `test_a_restore_outlasts_a_primary_that_falls_silent`, `test_a_restore_cannot_end_at_a_shard_that_was_recovered_meanwhile` and `test_a_restore_clears_a_recovered_mark_on_slots_that_have_left` failed without the fixes. All of the tester's scripts pass.
+**Tests.** `test_a_restore_outlasts_a_primary_that_falls_silent`, `test_a_restore_cannot_end_at_a_shard_that_was_recovered_meanwhile` and `test_a_restore_clears_a_recovered_mark_on_slots_that_have_left` failed without the fixes. All of the model tester's scripts pass.
 The last test first failed 4 runs of 20, by its own fault: the three lost nodes sometimes held most of the seats, and it did not expect the roll to be recovered first. It then passed 40 of 40.

@@ -33,7 +33,7 @@ A subscriber that was there before a short, unnoticed cut went on hearing messag
 Without it, the subscriber's output waits, and is discarded if the comparison closes that subscriber. Shard messages and notifications pass a primary's round, so they need none.
 To close a subscriber whenever the lease had lapsed would have been simpler, but would have closed many at each failover.
 A model tester found that the first version held messages for ever when each comparison took 2 to 3 s, since the lease had ended by then. A comparison now releases whatever had come within its lease, and that goes for waiting requests too.
-That tester also got held messages out with `RESET` or `UNSUBSCRIBE`, which left the revocation nothing to close. Such commands now wait behind them.
+That model tester also got held messages out with `RESET` or `UNSUBSCRIBE`, which left the revocation nothing to close. Such commands now wait behind them.
 The first message after a pause now waits for a comparison, and a node that has none for 3 s closes those subscribers. The test is `test_a_deleted_user_hears_no_message_after_a_short_cut`.
 
 ## Costs

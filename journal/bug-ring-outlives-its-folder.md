@@ -6,7 +6,7 @@
 
 **Fix.** The ring is zeroed as far as the log is synced. A killed node's ring so holds only what had not reached its disk, which is 200 ms of writes at most on a healthy one. The cost is one more pass over each byte of the log.
 
-**Test.** `StoreTest.ARingKeepsNoRecordThatIsSynced`. The tester's script now finds no value.
+**Test.** `StoreTest.ARingKeepsNoRecordThatIsSynced`. The model tester's script now finds no value.
 
 **Still open.** The ring's file stays, with those last writes. Only another node could remove it, and to that node it looks the same as the ring of a killed container that uses the same path, or of a folder that is
 being moved. Such a ring may hold the only copy of acknowledged writes, and removing others' rings has lost writes before: see [sharing-a-machine](sharing-a-machine.md).

@@ -9,4 +9,4 @@
 **Fix.** A node removes no ring that has another folder's path. Before it makes its own, it removes those of its dead runs that no segment names and that synced nothing, since such a run has acknowledged nothing.
 The cost is that a killed node's ring stays behind if its folder is moved.
 
-**Tests.** `StoreTest.ACopyOfAFolderLeavesTheOriginalsRingAlone` and `StoreTest.RunsThatDieWhileLoadingLeaveOneRingBetweenThem`. Both testers' scripts now pass.
+**Tests.** `StoreTest.ACopyOfAFolderLeavesTheOriginalsRingAlone` and `StoreTest.RunsThatDieWhileLoadingLeaveOneRingBetweenThem`. Both model testers' scripts now pass.

@@ -1,7 +1,7 @@
 # A running copy led on a record that the voters had forgotten
 
 A model tester found that two older voters and a rack that had been cut off rolled every shard back. The first cure made a cold renewal hear every mate of each live copy. Reading it showed two ways
-round that, and the same tester found what it cost.
+round that, and the same model tester found what it cost.
 
 | | How it showed |
 | --- | --- |

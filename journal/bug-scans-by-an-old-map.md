@@ -26,13 +26,13 @@ A model tester later found that redis-rb and phpredis fetch no map after `CLUSTE
 
 `SCAN` may repeat keys, so the last would do for it. That was not built. Each node would need its shard's whole history of slots and a way to read at other shards, and scans would repeat keys for good after a resharding.
 
-**The last range of a shard.** The final run of the tester's script showed the bug again, and so did 4 of 16 further runs, each with 19 of 2,000 keys missing. Maps name the target as soon as the source has given a range up,
+**The last range of a shard.** The final run of the model tester's script showed the bug again, and so did 4 of 16 further runs, each with 19 of 2,000 keys missing. Maps name the target as soon as the source has given a range up,
 about 10 ms before the target serves it. For other ranges the source's refusal hid that, but after its last range no map lists the source. So a shard now also refuses while it has a range staged.
 `test_a_shard_lists_all_that_a_map_gives_it_while_ranges_arrive` shows it. A first test held the move by pausing a replica, which in 2 runs of 20 held it before the range was staged, so it was replaced.
 
 **Cost.** Those commands fail at a target while a range is copied to it, also if that move has stalled. They fail at a source while its ranges leave, and once more on each older connection.
 
-**Tests.** `tests/cluster/test_all_keys.py`, and `test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding` in `tests/clients/test_scanning.py`. All failed without the fix. Both testers' scripts pass.
+**Tests.** `tests/cluster/test_all_keys.py`, and `test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding` in `tests/clients/test_scanning.py`. All failed without the fix. Both model testers' scripts pass.
 
 ## Listing the slots that have left
 

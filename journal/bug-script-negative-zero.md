@@ -4,6 +4,6 @@
 
 **Cause.** Lua's negative zero was passed to the command as `-0`.
 
-**Fix.** It is passed as `0`, as Redis and Valkey do. The manual now lists the smaller differences that the tester noticed in the libraries.
+**Fix.** It is passed as `0`, as Redis and Valkey do. The manual now lists the smaller differences that the model tester noticed in the libraries.
 
 **Test.** `AnswersTest.AScriptsZeroHasNoSign`, which failed before the fix.

@@ -7,7 +7,7 @@ Bug: short_drops_restart_a_large_transfer_for_good. A model tester found it. It 
 **Cause.** Each drop cost the link, and the request began again on the next one.
 
 **Fix.** Each replacement adds 2 s to the time for which its requests' next link must go unacknowledged. Keeping the second link for good would be simpler, but a firewall may forget that one too.
-The tester's `SET` and `GET` now took 9.3 and 8.0 s, with one link lost.
+The model tester's `SET` and `GET` now took 9.3 and 8.0 s, with one link lost.
 
 **Cost.** A request that meets a second cut goes on at TCP's pace, or 2 s after the cut began. So do those that share its link.
 

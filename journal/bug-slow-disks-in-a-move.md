@@ -14,7 +14,7 @@ The stop's limit grows with the waits that the source has seen, and does not run
 **Cost.** Each range takes one more sync of the target. A target that was slow and then dies keeps the range stopped for up to 6 s, not 2. With `ack-after memory`, a slow replica stays out while a range is being copied in. That first held for any staged move, so one that was stuck kept a healthy replica out (`Moves.AMoveThatIsStuckKeepsNoReplicaOut`).
 
 **Tests.** `Moves.AReplicaWithASlowDiskGoesBeforeTheRangeIsStopped` saw stops of 3.1 to 3.6 s without the fix, and sees 0.54 s at most with it. `Moves.ARangeThatIsBeingWrittenToMovesAtTheFirstTryThoughAllDisksAreSlow` fails without it too.
-In the tester's script one range now waits 1.1 to 1.3 s, until the replica is dropped for saving its map slowly.
+In the model tester's script one range now waits 1.1 to 1.3 s, until the replica is dropped for saving its map slowly.
 
 **A regression.** A model tester ran commands of a second each at the target, and a healthy replica was dropped for its disk.
 The half second is now timed by the clock that stands still for such commands (`Stalls.OfAMovesTargetAreNotBlamedOnItsReplicasDisk`), and the rule no longer applies under `ack-after disk`.

@@ -14,6 +14,6 @@ A guess that is earlier than the time in the node's folder is never sound, until
 three slow clocks and two right ones give the same readings as three right ones and two fast ones, after an outage that is shorter by the difference.
 
 **Tests.** `test_three_slow_hosts_and_two_right_ones_restart_before_the_rest` in `tests/cluster/test_clocks.py`, and `MedianClock.UnderHalfOfAllHostsOverruleNoOne`. The first failed without the fix.
-`test_one_wrong_clock_ends_no_failover_while_half_of_the_hosts_are_gone` guards the earlier mend, which had only a tester's script.
+`test_one_wrong_clock_ends_no_failover_while_half_of_the_hosts_are_gone` guards the earlier mend, which had only a model tester's script.
 
 **What failed on the way.** At first a node with such a guess only trusted itself, and told no one. That last test then failed in 7 runs of 20, whenever the heir was the node that had restarted with the wrong clock.

@@ -8,7 +8,7 @@ A model tester found it.
 
 **Fix.** A primary with that setting reports a problem of the kind `fence`, which refuses clients, so `status` exits with 3. It costs nothing.
 
-**Test.** `test_a_cluster_that_is_fenced` in `tests/cluster/test_problems.py` failed without the fix. The tester's script passes.
+**Test.** `test_a_cluster_that_is_fenced` in `tests/cluster/test_problems.py` failed without the fix. The model tester's script passes.
 
-The same tester found that `unfence` said "takes writes" where `read-only` was the nodes' own setting, since it never read the setting back. It now does, and fails.
+The same model tester found that `unfence` said "takes writes" where `read-only` was the nodes' own setting, since it never read the setting back. It now does, and fails.
 `test_unfence_fails_where_the_nodes_own_setting_refuses_writes` failed without that.

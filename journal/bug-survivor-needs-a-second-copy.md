@@ -11,7 +11,7 @@ Starting the log again at the Discarded, as a restart does, was rejected: the ri
 
 **Cost.** A start reads the log past a Discarded to its end. Below protocol level 2 the node waits for a snapshot as before.
 
-**Tests.** `Survivors.OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot` fails without the fix, and the tester's script passes. The story of the first fix asserted the wait that this one removes.
+**Tests.** `Survivors.OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot` fails without the fix, and the model tester's script passes. The story of the first fix asserted the wait that this one removes.
 `OneWhoseFullCopyIsNotSavedLeadsOnlyOnceItCanServe` now makes the same checks on a copy that really is unsaved.
 
 **What failed on the way.** The record was first written at any level, and was taken back. A model tester had shown that 0.2.0 stops reading such a log early, so a survivor that went back to that release lost writes which it had acknowledged.
@@ -21,7 +21,7 @@ Reading the fix again showed one more risk: a finished full copy's snapshot may 
 **Still open.** A full copy that has ended in memory and cannot be saved keeps `recover` waiting, as a model tester showed. That data is newer than the old files, so the node does not give it up unasked.
 The advice was to try again in a moment, which never helped. It now names the two ways out: making room, or a restart that leaves only the older files.
 
-**A fix was built, and not landed** ([the patch](prototypes/give-up-old-files.patch)). `recover` chose such a survivor if its data would fit without the older files, and as primary it removed those and saved again. The tester's script then passed.
+**A fix was built, and not landed** ([the patch](prototypes/give-up-old-files.patch)). `recover` chose such a survivor if its data would fit without the older files, and as primary it removed those and saved again. The model tester's script then passed.
 But in a second run the node was killed between those two steps, and it came back with none of the shard's data, where today it has its older files.
 A disk that cannot hold both must give up one before the other is safe. Going back to the older files loses the newer writes for certain, and removing them while the primary still lives breaks the promise that they stay until the new ones are whole.
 Only waiting for room loses nothing, so the wait stays.

@@ -22,7 +22,7 @@ under `quorate bench --keys 50000 --connections 100`.
 **Tests.** `StoreTest.NoWriteTouchesAPageThatHoldsSyncedRecords` garbles every page that a write changed, and `ARunWritesToNoFileOfAnEarlierOne` covers the sibling. The simulator's power cuts now garble sectors that were being written.
 Three older tests found the last record by the file's last byte that is not zero. That is now padding, so they look for the record itself.
 
-The tester's script garbles the sector of the last acknowledged write, which no later write touches any more. That is damage and no tear: it costs that one write, and is named once a later block has called it synced. As written, the script proves nothing either way: it cuts the power after 0.3 s, which can be before that block,
+The model tester's script garbles the sector of the last acknowledged write, which no later write touches any more. That is damage and no tear: it costs that one write, and is named once a later block has called it synced. As written, the script proves nothing either way: it cuts the power after 0.3 s, which can be before that block,
 and it accepts the word "damaged" anywhere in the report. With a wait of a second, and a search for the report itself, the damage was named with one copy and with three.
 
 **Not taken.** Writing the open page to two places in turn needs no padding, but the readers would have to choose between overlapping blocks, one of them while it is being written.

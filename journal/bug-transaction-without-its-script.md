@@ -10,7 +10,7 @@ Bugs: gateway-evalsha-noscript-after-abort, J26, and the pipelined `EVALSHA` of 
 whose load missed a shard. None of that helps a client that moves to another gateway, so the node also aborts a gateway's transaction that names a script which it lacks (`GATEWAY EXPECT ... SCRIPTS`).
 Failing `SCRIPT LOAD` while a shard is down was rejected, since redis-py could then run no new script on the healthy shards.
 
-A tester found that one refused `EVAL` then made every `EVALSHA` of a user without that right fail. `NOPERM` and `EXECABORT` now end the rewriting. A user who loses the right later can still get one such error for each script.
+A model tester found that one refused `EVAL` then made every `EVALSHA` of a user without that right fail. `NOPERM` and `EXECABORT` now end the rewriting. A user who loses the right later can still get one such error for each script.
 
 That was too wide: any aborted transaction or forbidden key gave all of the user's clients `NOSCRIPT`. Only a `NOPERM` that names `EVAL` or `EVAL_RO` counts now, also one given as a transaction is queued.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It waits as `WAIT` does. Its reply could not have left before the held one anyway, so there is no cost.
 
-**Test.** `test_waitaof_behind_a_held_reply_does_not_confirm_a_refused_write` failed before the fix for both refusals. The tester's script went from 10 of 10 wrong to 0 of 10.
+**Test.** `test_waitaof_behind_a_held_reply_does_not_confirm_a_refused_write` failed before the fix for both refusals. The model tester's script went from 10 of 10 wrong to 0 of 10.

@@ -2,7 +2,7 @@
 
 Model testers found three bugs with one cause.
 
-| Bug | How it showed | Now, by the tester's script |
+| Bug | How it showed | Now, by the model tester's script |
 | --- | --- | --- |
 | storage-log-outruns-snapshot | A folder with 300 MB of data passed its bound of 2,573 MiB before one snapshot had ended | A peak of 2,085 MiB over two snapshots |
 | storage-full-copy-starves-behind-writes | With the primary's link full, a joiner had a sixth of the keys after 40 s, and a folder of 2.4 GB | In sync after 4 s, with 268 MiB |
@@ -36,7 +36,7 @@ With [a brake](prototypes/firmer-brake.patch) that was full from 2 MB a second a
 A model tester then ran a backup at 3 MB a second beside a gateway's writes of 7 MB a second. A held write parks the gateway's shared link, so another client's `GET` waited 5.6 to 6.0 s, where it had waited 0.2 s at most.
 redis-py with a timeout of 2 s retried, and counted twice. That is worse than a backup that fails with an error. Writes can be slowed further only once a gateway's reads no longer queue behind them.
 
-The gentle brake had that stall too under heavier load: the tester saw a `GET` wait 6.7 s beside a backup at 10 MB a second and 50 writers.
+The gentle brake had that stall too under heavier load: the model tester saw a `GET` wait 6.7 s beside a backup at 10 MB a second and 50 writers.
 
 ## The brake became a meter, and reads got a link of their own
 
@@ -44,7 +44,7 @@ The holds were stretches of time, and all that had queued passed between two of 
 The gate now opens for the bytes that the work has earned, and closes again in the middle of a turn. Work earns that fully from 2 MB a second, down from 8.
 The earlier objection, that the first waiting client would always be served, is met by having parked clients take turns.
 
-A gateway opens a second shared link for reads once a write has waited for 20 ms. In the tester's script, the longest `GET` went from 6.7 s to 0.02 s. Its writes still wait for 6 s, in the order in which they came, since the script offers 30 MB a second and the shard may take 5.
+A gateway opens a second shared link for reads once a write has waited for 20 ms. In the model tester's script, the longest `GET` went from 6.7 s to 0.02 s. Its writes still wait for 6 s, in the order in which they came, since the script offers 30 MB a second and the shard may take 5.
 Having the node refuse a gateway's held writes was weighed on paper. It needs a new refusal, and sends large values again and again.
 
 Two stories showed further causes, both at the start of the work. The stream passed the backlog before a far copy's first acknowledgement had earned any hold, so new work is now trusted for 100 ms.

@@ -36,7 +36,7 @@ A cluster on one machine has one clock, and follows it. The simulator has no wal
 host a clock by a preloaded library.
 
 A second model tester started a node with a wrong clock 14 s before its network. Its polls had grown 10 s apart, so it led by its own clock and deleted all 500 holds. While no host has answered it, any news now starts a poll
-(`test_a_lone_copy_with_a_wrong_clock_hears_no_one_at_first`). The same tester's other form, in which the wrong host is back 14 s before the rest after a restart of all, then lost nothing in 15 rounds.
+(`test_a_lone_copy_with_a_wrong_clock_hears_no_one_at_first`). The same model tester's other form, in which the wrong host is back 14 s before the rest after a restart of all, then lost nothing in 15 rounds.
 
 ## A node waits for the time before it leads
 

@@ -21,7 +21,7 @@ Counting the copies of one value showed why.
 
 1. **Direct writes** (c3154d6). Blocks are laid out in memory at the same place in a page as they will have in the file. The
    whole pages of a write of 256 KiB or more go out with `O_DIRECT`, and its two ragged ends through the cache. Small writes,
-   which are all that the customer's rate and `ack-after disk` make, are as before. The snapshot's thread also wakes for
+   which are all that Tollgate's rate and `ack-after disk` make, are as before. The snapshot's thread also wakes for
    2 MiB, not for each 64 KiB. This step alone gave 4,640 to 8,720 operations per CPU-second, in one pair of runs on a busy machine.
 2. **No gathering on links** (51bee00, 904836a). A large frame goes to the socket from the backlog. A batch that has arrived
    in part is appended at once, and only its last part carries the round. The backlog's chunks are 256 KiB and are reused.

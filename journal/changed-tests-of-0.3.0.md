@@ -1,6 +1,6 @@
 # The tests that changed for 0.3.0
 
-A fault test may not be eased. So a model reviewer, which wrote none of the changes, read every change since 0.2.1 to an existing test, drill, harness or model. Where a change could be undone by itself, the reviewer undid it and ran the test. The other verdicts come from reading.
+A fault test may not be eased. So a model tester, which wrote none of the changes, read every change since 0.2.1 to an existing test, drill, harness or model. Where a change could be undone by itself, the model tester undid it and ran the test. The other verdicts come from reading.
 
 ## Eased, and now restored
 
@@ -38,11 +38,11 @@ A fault test may not be eased. So a model reviewer, which wrote none of the chan
 
 `test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back` killed a recovered lone primary as soon as it had shown a key, and demanded the key after its restart.
 A copy logs its commit mark after 50 ms of rest, and a lone copy withholds the keys beyond that mark. The test's first read had always come 55 ms after the take-over, and now comes after 2 ms; why it moved was not traced.
-0.2.1 withholds the key too when it is killed that soon. The first mend made the test wait 0.3 s before the kill. A second model reviewer called that an eased test, so the test is as it was, and a lone primary now logs the mark for what it inherited before any reply leaves.
+0.2.1 withholds the key too when it is killed that soon. The first mend made the test wait 0.3 s before the kill. A second model tester called that an eased test, so the test is as it was, and a lone primary now logs the mark for what it inherited before any reply leaves.
 
 ## The changes after 01a45114
 
-These came with loggers, shedding, the coordinator and the work on large shards. A model reviewer, which wrote none of them, read them up to 5da3d9ab. It undid the change to the story of `S16_doubt` and ran that story. The other verdicts come from reading. No broken switch and no row of `models/check` was deleted.
+These came with loggers, shedding, the coordinator and the work on large shards. A model tester, which wrote none of them, read them up to 5da3d9ab. It undid the change to the story of `S16_doubt` and ran that story. The other verdicts come from reading. No broken switch and no row of `models/check` was deleted.
 
 ### Looser
 
@@ -70,7 +70,7 @@ These came with loggers, shedding, the coordinator and the work on large shards.
 
 ## The changes after 55b1dd88
 
-These came with the memory budget, recycled log files, the feed of changes and the Helm chart. A model reviewer, which wrote none of them, read them up to d69c0a80. It undid the change to the three loads, and ran those tests.
+These came with the memory budget, recycled log files, the feed of changes and the Helm chart. A model tester, which wrote none of them, read them up to d69c0a80. It undid the change to the three loads, and ran those tests.
 The other verdicts come from reading. No broken switch and no row of `models/check` was deleted.
 
 ### Eased, and partly restored
@@ -78,7 +78,7 @@ The other verdicts come from reading. No broken switch and no row of `models/che
 Three loads of 2,000 requests a second became closed loops: in the tests of a gateway's replacement, of a whole rack's restart, and of a failover with I/O threads. That is another workload, and in two ways an easier one.
 A closed loop builds no backlog during an outage, and it leaves no connection idle while a server stops.
 
-The reviewer put the fixed rate back, and ran each case 20 times, with eight at once on three cores of a busy machine. Then 11 of 140 runs failed. Five were rack restarts, all with timeouts. Six were replacements, whose errors the test only counted.
+The model tester put the fixed rate back, and ran each case 20 times, with eight at once on three cores of a busy machine. Then 11 of 140 runs failed. Five were rack restarts, all with timeouts. Six were replacements, whose errors the test only counted.
 A minute later, 48 replacements passed. So the cause is probably a lack of processor time, but that was not proved.
 
 Each test now has a load of 100 requests a second beside its closed loop, and both loads get the same assertions. That passed 140 of 140 runs in the same way, and 14 of 14 under AddressSanitizer.
@@ -89,7 +89,7 @@ Idle connections and queued requests are tested again, but the backlog is a twen
 - **The tests in which all pods go and one stays pending** may now run `recover`, if the missing pod was one of fewer than three in-sync copies. They used to demand service with no operator, and failed once.
   Only the case that first freezes every pod still demands it. The product was not mended, and the known issues list the gap. The old demand would fail by chance, so it was not restored.
 - **Floods must now retry, or repeat their reads,** in `test_overload.py` and in the scheduler's tests. `AFloodLeavesNineTenthsUseful...` has hot reads in place of any request. So no test shows that writes which are never retried are answered in time under overload.
-  By design those are now a loader's, and are only slowed. With retries in place of hot reads, that test missed its limit for recovery, by its author's account.
+  By design those are now a loader's, and are only slowed. With retries in place of hot reads, that test missed its limit for recovery, according to the model that wrote it.
 - **Two tests of `Pressure`** allow 750 ms before a client is judged, where they allowed 200 ms. They still demand the exact moment.
 - **`test_clients_that_cannot_move_yet...`** uses a tagged channel, so it no longer checks the count of `PUBLISH` across shards. That count waits only 200 ms for another shard.
 
@@ -100,7 +100,7 @@ Idle connections and queued requests are tested again, but the backlog is a twen
 - **The test of a gateway's slow log** waits in five steps in place of one, for the same time and with the same assertions.
 - **`ComesToRestAmongBlocksThatCannotMove`** has further blocks that cannot move, since a hash's now can.
 - **The load on pods** has pipelines, at the same rate and timeout.
-- **`test_a_stopping_node_still_redirects...`** failed whenever the test itself stalled for 200 ms after its SIGTERM: in 36 of 80 runs with injected stalls. The reviewer put its first write behind a blocked pop. It then passed 80 of 80 such runs, and it still fails on 55b1dd88.
+- **`test_a_stopping_node_still_redirects...`** failed whenever the test itself stalled for 200 ms after its SIGTERM: in 36 of 80 runs with injected stalls. The model tester put its first write behind a blocked pop. It then passed 80 of 80 such runs, and it still fails on 55b1dd88.
 - **The scorecard's noise** has random numbers of its own, and the stories keep theirs. The tests of saved parts, of paths and of compaction follow new interfaces with the same limits.
 
 ### Stricter
@@ -110,19 +110,19 @@ Idle connections and queued requests are tested again, but the backlog is a twen
 
 ## The last changes
 
-Another model reviewer, which wrote none of them, read the changes from d69c0a80 to 8e134da7, and the earlier reviewer's own two, acf49f5c and 88ad5d66. No test, broken switch or row of `models/check` was deleted.
+Another model tester, which wrote none of them, read the changes from d69c0a80 to 8e134da7, and the earlier model tester's own two, acf49f5c and 88ad5d66. No test, broken switch or row of `models/check` was deleted.
 
 ### Eased, and now restored
 
 - **Most tests in `test_overload.py` no longer have the default timers** (34e4acce). `hold-time`, `evict-after` and `node-timeout` are 30 s, and `slow-margin` is 10 s. On a machine at eight times its cores, the tests had failed with `INDOUBT` and with "cannot confirm that it still leads the shard".
   That is a change of a fault test's timing after a failure, and the product was not mended. Those tests would now miss a flood that starves the primary's rounds for seconds.
   One test of shedding keeps the defaults, and demands right answers for other clients, the same epoch and three copies. But no test there shows that, with the defaults, a flood gets no other error than shedding, or that 32 loaders get none.
-  With the defaults put back, the reviewer's three runs of the file passed all 42 cases at a load average of about 70 on 32 cores. The change was then reverted.
+  With the defaults put back, the model tester's three runs of the file passed all 42 cases at a load average of about 70 on 32 cores. The change was then reverted.
 
 ### As strict
 
 - **Two waits for shedding** have 60 s in place of 20 (d3fd21cb). They wait for a condition, and neither test is about how soon it comes.
-- **The clients of `test_a_failover_and_its_backlog_are_only_a_wait`** send a request again once, where they could do so twice. The reviewer ran each form eight times. All passed, and no client reached a third try, so the load is the same.
+- **The clients of `test_a_failover_and_its_backlog_are_only_a_wait`** send a request again once, where they could do so twice. The model tester ran each form eight times. All passed, and no client reached a third try, so the load is the same.
   But both forms also passed eight of eight runs with `Scheduler::excuse` switched off. So this test does not guard the excuse of a failover's backlog.
 - **Two tests of how nodes divide a machine's memory** allow 80% of a share of 3.5 GiB or more, where they allowed half (967d2802). That is the intended default, and the bound is as tight. A new test demands the exact limit on each side of 3.5 GiB.
 - **`test_a_stopping_node_still_redirects...`** (88ad5d66) keeps its last three assertions and its pause of 0.5 s. Its first write may no longer get `OK`. It passes, and it fails on 55b1dd88 with a closed connection.

@@ -2,7 +2,7 @@
 
 They ran on e6af292, on one 32-core machine. One fix followed, for the scan that the first of them found.
 
-## The testers' scripts
+## The model testers' scripts
 
 Of the 166 scripts for the bugs of 1ca9f06, 153 gave the right outcome.
 
@@ -64,5 +64,5 @@ A second run, with no other work, failed twice too. A new test of the upgrade wa
 And in `sick-primary`, the primary with 20% of its packets lost returned while sick. Its log shows why. It had lost 23 of 116 packets to one replica and, by its own count, far fewer to the other, and dropped the first.
 Its heir was thus alone, and a shard that needs a copy admits nodes that are on probation. It needed one copy but took both back within 12 ms, since it does not count admissions under way, and dropped the sick one 0.6 s later. No write was lost.
 
-That did not recur in 48 runs on a busy machine, and no time was left to mend and test the comparison. It is listed as open. The drill's limits and load are unchanged, but its test reports this one course of events as an expected failure.
+That did not recur in 48 runs on a busy machine, and the comparison was not mended. It is listed as open. The drill's limits and load are unchanged, but its test reports this one course of events as an expected failure.
 A second reader, a model, found the first form of that mark too wide. It now needs one return, and in the logs the wrong drop, the take-over, two admissions and the sick node's drop, in that order and nothing else. No test shows the bug at will.

@@ -51,7 +51,7 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 
 | Issue | Tried |
 | --- | --- |
-| Copies are dropped again after a partition heals, or a dead node goes unreported after a long cut | Nine cuts of 3 to 25 s among nine real nodes, each followed by a primary's pause, beside an earlier tester's seven. The pause was always noticed within 2.1 s. No eviction followed in the 6 s after the three short cuts, or in three simulated cuts of 210 nodes |
+| Copies are dropped again after a partition heals, or a dead node goes unreported after a long cut | Nine cuts of 3 to 25 s among nine real nodes, each followed by a primary's pause, beside an earlier model tester's seven. The pause was always noticed within 2.1 s. No eviction followed in the 6 s after the three short cuts, or in three simulated cuts of 210 nodes |
 | A one-way cut stops healthy shards on a saturated machine | Six `one-way` drills, of two cuts each, at 10,000 requests a second on two shared cores. The longest outage was 0.86 s |
 | A seed that 1,500 nodes join through, and a kernel with no memory for io_uring | Not tried. One needs about 30 GB, and the other a kernel that is out of memory |
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the customer's 11,000 operations a second a shard, nearly every command gets a round of its own, and a round is
+At Tollgate's 11,000 operations a second a shard, nearly every command gets a round of its own, and a round is
 four messages and up to four wake-ups. The first side-by-side run showed it: 9,200 operations per CPU-second, level
 with Valkey and WAIT, against 48,000 flat out, where rounds are shared. Fewer rounds cost less, and wait longer.
 
@@ -45,7 +45,7 @@ average of its round time and sets none while an acknowledgement will come first
 
 ## The adaptive rule
 
-Between the customer's rate and flat out, a round ends quickly and the next one leaves with few commands. So a round now lingers
+Between Tollgate's rate and flat out, a round ends quickly and the next one leaves with few commands. So a round now lingers
 out the gap if eight commands came while the last was in flight (6a12681). One client that waits for each reply never makes such a crowd.
 
 Tollgate's traffic on 200 connections at e357666, against the same with `round_crowd` out of reach. Medians of six alternating

@@ -1,7 +1,7 @@
 # A hunt by reading: commands, serving and live changes
 
 The simulator runs neither the real commands nor access rules, and most of the faults of 56c292e were in such code. So everything that had
-changed there since was read by someone who had not written it. Each suspicion was then tried on a running cluster or in a unit test.
+changed there since was read by a model tester that had not written it. Each suspicion was then tried on a running cluster or in a unit test.
 
 **Read:** `src/commands`, `src/keyspace`, `src/sessions`, `src/serving`, `src/rdb`, and `clients`, `reads` and `live` in `src/node`. Of
 `src/node/commands`, all but `INFO`, `CLIENT` and `CLUSTER`, which were only run. Routing tips were only run, too.

@@ -1,7 +1,7 @@
 # A hunt by reading: the gateway, the links and the new rules
 
 The gateway's simulator runs its forwarding, with one user and few subscribers. Logins, rights, limits, shutdown and most of the commands that the
-gateway answers itself lie outside it. So someone who had not written this code read it, and reproduced each suspicion before fixing it.
+gateway answers itself lie outside it. So a model tester that had not written this code read it, and reproduced each suspicion before fixing it.
 
 ## What was read
 

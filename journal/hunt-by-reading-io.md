@@ -1,7 +1,7 @@
 # A hunt by reading: io_uring, TLS and the last changes
 
 The earlier hunts had not read the io_uring code or direct writes, and had not checked OpenSSL against its manual. This one did, and
-[the assumptions](assumptions-checked.md#io_uring-direct-writes-tls-and-rediss-formats) have a table of their own. It then read each change of the round's last two hours,
+[the assumptions](assumptions-checked.md#io_uring-direct-writes-tls-and-rediss-formats) have a table of their own. It then read each of the release's last changes,
 since those get the least testing.
 
 ## What was found

@@ -1,6 +1,6 @@
 # A hunt by reading: storage, and the tools that move data
 
-The simulator runs neither real files nor the tools. So what had changed there since 56c292e was read by someone who had not
+The simulator runs neither real files nor the tools. So what had changed there since 56c292e was read by a model tester that had not
 written it: the log's writer, reader and rings, the file path of io_uring, snapshots and repair in the keyspace, `recover`,
 `backup`, `restore`, `reshard`, `migrate` and `src/rdb`. The streams, loop, TLS, HTTP and resolver in `src/net` got one quick reading, with
 no finding. Redis's formats were checked against real servers, and not against their documents. The machine was busy throughout.

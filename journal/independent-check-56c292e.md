@@ -1,6 +1,6 @@
 # The independent check of 56c292e
 
-Testers who had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
+Model testers that had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
 drills came from the same project as the server, so a second recorder and judge were written too: `tests/audit`.
 
 ## How the second checker works

@@ -1,6 +1,6 @@
 # The independent check
 
-Testers who had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
+Model testers that had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
 drills came from the same project as the server, so a second recorder and judge were written too: `tests/audit`.
 This page has the check of the release after 56c292e. [The check of 56c292e](independent-check-56c292e.md) explains how the judge works, and
 lists the older claims, all of which are still checked in every run.
@@ -114,7 +114,7 @@ Presumably the gateway's idle link learns of the restart only from a probe. That
 ## A clean machine
 
 The README and the deployment guide were followed on a fresh Debian 12 from `debootstrap`, as a user with `sudo`. That covered `make run`, the drill, the package, three machines' worth of
-nodes with TLS, and the procedures for users, settings, rotation, draining and backup. It had no systemd, so nodes were started by hand. Four things went wrong, and are mended:
+nodes with TLS, and the procedures for users, settings, rotation, draining and backup. It had no systemd, so nodes were started from a shell. Four things went wrong, and are mended:
 
 - `make run PORT=8000` refused the folder that an earlier `make run` had left.
 - `sudo make install` did the whole build as root.

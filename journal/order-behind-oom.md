@@ -12,7 +12,7 @@ The gateway uses a request's `last_word`, so one that is in doubt is cancelled f
 
 ## Requests that the gateway held back
 
-That rule covered only the write's chain. The tester then put `WAIT`, `PUBLISH`, `DBSIZE`, a blocking command, a watched transaction or 600 reads between the `SET` and the `DEL`. The gateway had not yet read the `DEL` when the `OOM` came, and it ran.
+That rule covered only the write's chain. The model tester then put `WAIT`, `PUBLISH`, `DBSIZE`, a blocking command, a watched transaction or 600 reads between the `SET` and the `DEL`. The gateway had not yet read the `DEL` when the `OOM` came, and it ran.
 
 | Option | Verdict |
 | --- | --- |
@@ -23,4 +23,4 @@ That rule covered only the write's chain. The tester then put `WAIT`, `PUBLISH`,
 A client has this state only after an `OOM`, so other clients pay one test of a pointer for each request. A client with such input is not passed to a new gateway, as after any failed write. An `EXEC` behind an `OOM` now gets `EXECABORT`, as it does when it meets the `OOM` itself.
 
 `test_requests_that_a_gateway_holds_back_do_not_pass_an_oom` failed before. The simulator's scenario `pipeline_meets_a_full_shard` catches `N7_oom_chain` and `N7_oom_input`.
-Of the tester's 29 pipelines, 27 now leave the same data through a gateway as at a node. The other two delete keys of two slots at once, which a node refuses. A gateway deletes the key of the other slot, and says `INDOUBT`.
+Of the model tester's 29 pipelines, 27 now leave the same data through a gateway as at a node. The other two delete keys of two slots at once, which a node refuses. A gateway deletes the key of the other slot, and says `INDOUBT`.

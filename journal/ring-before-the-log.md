@@ -26,7 +26,7 @@ An earlier three runs, with one round in flight, gave 268,000 for pipelined SET 
 
 ## The choice
 
-The ring. The guess was that it would win on CPU, and at the customer's rate it does not: one more system call is
+The ring. The guess was that it would win on CPU, and at Tollgate's rate it does not: one more system call is
 lost among the wake-ups. It wins on the tail, by a factor of seven. Presumably a write to a file waits while that file
 is being synced; the cause was not traced.
 
@@ -38,7 +38,7 @@ that syncs in well under a millisecond, and it ties every reply to the slowest o
 the same for the writes that need it.
 
 Measured again at 17db333, on a disk that other work was using, syncing cost 24 to 30% of the operations per
-CPU-second at the customer's rate, and p99 was over 5 ms. So the default stayed.
+CPU-second at Tollgate's rate, and p99 was over 5 ms. So the default stayed.
 
 That was reversed later. A power cut to one site stopped all 180 shards until a person accepted a loss, and with syncs they lost nothing and served again in 4.6 s.
 `disk` is now the default, and [syncing became cheaper](syncing-without-a-thread.md).

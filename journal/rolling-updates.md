@@ -41,8 +41,8 @@ A waiting node had to learn to take over. A leaving node never stood for electio
 
 A model tester then sent SIGTERM at random to several nodes, and found two ways in which two nodes of three waited for each other for ever. A stopping node was admitted as a copy but never seated, so the copy that it
 relieved was needed as a voter. And two voters that no shard needed each stayed for the majority. A plain tie-break by id is unsafe: the greater may already have gone, counting on the lesser while a record named that one,
-and still look alive. So the lesser goes only once the greater has said that it stays. The tester also saw an only copy exit at once while the cluster's one spare was restarting. Each case now has a story that failed before, or a broken switch.
-A further run of that tester's script lost a shard: both running nodes had SIGTERM 25 ms before the third one's replacement joined, so they took it for a stop of the whole cluster. That must now hold for 0.3 s.
+and still look alive. So the lesser goes only once the greater has said that it stays. The model tester also saw an only copy exit at once while the cluster's one spare was restarting. Each case now has a story that failed before, or a broken switch.
+A further run of that model tester's script lost a shard: both running nodes had SIGTERM 25 ms before the third one's replacement joined, so they took it for a stop of the whole cluster. That must now hold for 0.3 s.
 
 A second SIGTERM no longer stops a node, since container runtimes repeat the signal. The systemd unit sends SIGTERM from `ExecStop`, so that its timeout is followed by SIGINT and not by SIGKILL,
 which before a reboot would cost a log its mark of a clean stop. `FinalKillSignal=SIGINT` would be shorter, but would never end a frozen process. The unit passes `systemd-analyze verify`, and a test

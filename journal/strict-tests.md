@@ -1,6 +1,6 @@
 # Making eased checks strict again
 
-A model reviewer listed about twenty checks that were eased between 56c292e and 1ca9f06, and five more were eased along with the first fixes after it.
+A model tester listed about twenty checks that were eased between 56c292e and 1ca9f06, and five more were eased along with the first fixes after it.
 This entry covers the simulator, the models, the audit and the cluster tests. [The drills](strict-drills.md) have their own. Several of the strict forms come from [the draft of 0.3.0](prototypes/draft-0.3.0.patch).
 The runs were on a shared 32-core machine under heavy load.
 

@@ -31,11 +31,11 @@ Two of the three runs on tmpfs had that high p99, and its cause was not traced.
 
 ## The choice
 
-io_uring. The write joins the system call that the loop makes anyway, and its end is one more arrival. The blocking write is as cheap at the customer's
+io_uring. The write joins the system call that the loop makes anyway, and its end is one more arrival. The blocking write is as cheap at Tollgate's
 rate only because a primary that is stuck in it makes fuller rounds. It nearly doubles the median, and a slow disk would stall reads and heartbeats.
 
 The log's thread stays for what may block: making a file, zeroing, blocks over 128 KiB, retries, and all writes where io_uring or `O_DIRECT` is not
-to be had. The surprise was that direct writes alone saved no processor time at the customer's rate. The hand-offs were the whole cost.
+to be had. The surprise was that direct writes alone saved no processor time at Tollgate's rate. The hand-offs were the whole cost.
 
 On tmpfs the data thread calls `pwrite` itself, since io_uring would give that to a kernel thread.
 

@@ -64,4 +64,4 @@ When the counts cannot be compared, only that comparison is left. It finds a str
 `tests/migration/test_own_target.py`. Four of its tests were run against 0.2.1, and failed: a stray write at Quorate, one at Redis, one that a reset hides, and a tool that dies. The test of `REPLACE`'s order failed on the first version.
 Tests that watched a target during a migration now join it as an onlooker. One of them made a key expire at the target by writing there, and now lets the key expire by itself.
 
-The tester's script for the stray write now finds no difference. The one for half of a script cannot judge any more, since the target refuses its reads.
+The model tester's script for the stray write now finds no difference. The one for half of a script cannot judge any more, since the target refuses its reads.

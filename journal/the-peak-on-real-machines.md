@@ -15,7 +15,7 @@ its packets is no longer noticed on that network, and one with 150 ms of delay t
 - The first long run used 50,000 keys for each generator, to shorten the preload. With Zipf's law that gave one shard 74,000 operations a second on 333 connections with
   pipelines of eight, which is more than they carry at 25 ms. That shard alone had 3.2 million timeouts, and the run's p99 was 3 s. Its outages were 0.40 s (worst 0.43) for a killed
   rack, 0.64 (0.72) for a paused one and 1.04 (1.48) for a partition. The run was repeated with 500,000 keys.
-- The gateways' run at 2,000,000 operations a second had the same keys, and there was no time to repeat it. So it does not say whether gateways can carry that rate on this fleet. An earlier one with
+- The gateways' run at 2,000,000 operations a second had the same keys, and it was not repeated. So it does not say whether gateways can carry that rate on this fleet. An earlier one with
   100,000 keys (680bbf3) had no failed request, a p99 of 250 ms, and slowest requests of 0.77 s for a kill and 0.66 s for a pause. Another with 50,000 keys (ecf1227) had 316,000 timeouts.
 - The cluster was wiped 7 s after the last fault of the run at 1,000,000 had ended, while generators were still reading their keys back. They had checked 4.4 million of 32.6 million. Three of the 100 reports were
   lost with it. The errors from after the wipe are left out of the manual.

@@ -1,6 +1,6 @@
 # Refusals and commands have types, and a request passes a list of checks
 
-**The problem.** A review of 0.2.1 found about 40 lines that tested an error's text. Some matched English. The gateway told a few keys' trouble from a whole shard's by "TRYAGAIN A restore has not ended",
+**The problem.** A model tester's review of 0.2.1 found about 40 lines that tested an error's text. Some matched English. The gateway told a few keys' trouble from a whole shard's by "TRYAGAIN A restore has not ended",
 and `recover` retried after "ask again". Rewording either would have changed behaviour with no compiler error. Command names steered logic in the same way: `ends_with("publish")` stood in three layers.
 `Dispatcher::run` had grown from 35 to 75 lines, and three records tracked what lies behind a refusal.
 

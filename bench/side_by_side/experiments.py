@@ -179,7 +179,7 @@ def huge_delete(connection: Connection, setup: Setup) -> Callable[[], object]:
 
 
 def tail(disturbance: Disturbance, shard: Shard, setup: Setup) -> Figures:
-    """Tollgate's traffic at the customer's rate for one shard, with the disturbance a second into it."""
+    """Tollgate's traffic at its peak rate for one shard, with the disturbance a second into it."""
     acts: list[Callable[[], object]] = []
     with shard.connect() as connection:
         load = Load(shard, setup, CUSTOMER_RATE, prepare=lambda: acts.append(disturbance(connection, setup)))

@@ -1,6 +1,6 @@
-# The manual against the brief, and against itself
+# The manual against the requirements, and against itself
 
-A model reviewer listed 22 places where the manual of 1ca9f06 contradicted itself, and 20 where it promised less than the brief. Nothing was measured anew for this.
+A model tester listed 22 places where the manual of 1ca9f06 contradicted itself, and 20 where it promised less than the requirements. Nothing was measured anew for this.
 
 ## Contradictions
 
@@ -17,7 +17,7 @@ A model reviewer listed 22 places where the manual of 1ca9f06 contradicted itsel
 | Disk size | One rule, on the page of file formats |
 | Times, a gateway's secret, going back a release, silent replicas, what replicas run, errors under `ONCE`, small figures | Only the words were wrong |
 
-## Less than the brief
+## Less than the requirements
 
 | Places | Verdict |
 | --- | --- |
