@@ -129,6 +129,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [gateway-forwarder](gateway-forwarder.md) | Split the forwarder, with one pure function that decides |
 | [watch-by-version](watch-by-version.md) | Watch keys on the shared link |
 | [gateway-take-over](gateway-take-over.md) | Pass a gateway's connections to its successor |
+| [client-side-caching](client-side-caching.md) | Track reads on the shared link, and settle every doubt with a null |
 | [gateway-detours](gateway-detours.md) | Go around a blocked path through another node |
 | [gateway-pace](gateway-pace.md) | Gather the requests of a gateway's clients |
 - [The order of a gateway's requests behind OOM](order-behind-oom.md)
@@ -365,4 +366,3 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
 - [held-bulletins](prototypes/held-bulletins.patch)
 - [round-cost-switches](prototypes/round-cost-switches.patch)
-- [client-tracking](prototypes/client-tracking.patch)

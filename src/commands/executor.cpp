@@ -142,6 +142,8 @@ void Parts::run(Call& call) {
     call.fail(stop_error);
   }
   notifier.command_ended(call);
+  if (call.session.tracking) [[unlikely]]
+    tracker.command_ended(call);
   CommandStats& counted = stats[call.command.id];
   counted.calls += current.blocked ? 0 : 1;
   counted.failed += call.reply.since(mark).starts_with('-') ? 1 : 0;
@@ -277,6 +279,10 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   } else if (was_blocked) {
     parts.waiters.remove(session);
   }
+  if (parts.tracker.has_work()) [[unlikely]] {
+    if (session.tracking && !parts.current.blocked) session.tracking->request_ended(session.in_multi);
+    parts.tracker.collect(parts.messages);
+  }
   if (!parts.own_pushes.empty()) [[unlikely]] {
     out.append(parts.own_pushes.view());
     parts.own_pushes.release();
@@ -324,6 +330,7 @@ void Executor::refused(Session& session, const Prepared& request) {
   }
   if (session.blocked) parts_->waiters.remove(session);
   session.listing.reset();
+  if (session.tracking) session.tracking->request_ended(session.in_multi);
 }
 
 Session* Executor::next_woken() { return parts_->waiters.next_woken(parts_->now); }

@@ -34,6 +34,7 @@ class Keyspace;
 namespace quorate::commands {
 
 class HotKeys;
+class Tracker;
 class Users;
 
 // The version of Redis that clients are told to expect.
@@ -198,6 +199,7 @@ class Executor {
   const std::map<std::string, std::uint64_t>& errors() const { return const_cast<Executor*>(this)->errors(); }
 
   Host& host();
+  Tracker& tracker() const;
   Options& options();
   Instant now() const;  // As set_time() gave it.
   const HotKeys& hot_keys() const;

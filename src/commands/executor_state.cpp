@@ -89,6 +89,7 @@ void Executor::close(Session& session) {
   parts_->sessions.erase(&session);
   parts_->transactions.end(session);
   parts_->channels.forget(session);
+  parts_->tracker.stop(session);
   if (session.blocked) parts_->waiters.remove(session);
   parts_->waiters.end_offer(session);
 }
@@ -102,9 +103,9 @@ void Executor::set_time(Instant now, std::int64_t unix_micros, bool known) {
   parts.shard_backlog.trim(now);
   parts.transactions.versions.age(now);
   if (parts.lua && !parts.lua->reusable()) parts.lua.reset();
-  parts.db.set_prompt_expiry(parts.notifier.reports_expiry());
+  parts.db.set_prompt_expiry(parts.notifier.reports_expiry() || parts.tracker.active());
   if (parts.listening && !parts.notifier.enabled() && !parts.transactions.watches_any() &&
-      parts.waiters.size() == 0) {
+      parts.waiters.size() == 0 && !parts.tracker.active()) {
     parts.listening = false;
     parts.db.set_listener(nullptr);
   }
@@ -112,14 +113,16 @@ void Executor::set_time(Instant now, std::int64_t unix_micros, bool known) {
 
 void Executor::set_served(Tenure tenure, const SlotSet& slots) {
   Parts& parts = *parts_;
+  const bool changed = parts.tenure != tenure || (tenure && parts.db.served() != slots);
   const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
   parts.shard_backlog.begin(slots - (kept & parts.db.served()));
   parts.db.set_served(slots);
   keep_waiters_of(kept);
+  if (changed) parts.tracker.drop_all_caches();
 }
 
 void Executor::keep_waiters_of(const SlotSet& slots) {
-  parts_->slots_rewritten([&](Slot slot) { return !slots.contains(slot); });
+  parts_->end_watches_and_waits([&](Slot slot) { return !slots.contains(slot); });
   parts_->channels.end_shard_channels_outside(slots);
 }
 
@@ -134,9 +137,16 @@ std::string_view Executor::route_messages(std::string_view entries, std::size_t 
   return entries;
 }
 
-std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }
+std::vector<Message> Executor::take_messages() {
+  if (parts_->tracker.has_work()) parts_->tracker.collect(messages_);
+  return std::exchange(messages_, {});
+}
 
 void Executor::send(const Message& message) {
+  if (message.reach == Message::Reach::kCaches) {
+    for (const Invalidation& invalidation : message.invalidations) parts_->tracker.send(invalidation);
+    return;
+  }
   if (message.reach == Message::Reach::kShard) {
     parts_->shard_backlog.keep(message.channel, message.text, parts_->now);
     return parts_->channels.publish_to_shard(message.channel, message.text);
@@ -150,6 +160,12 @@ void Executor::send(const Message& message) {
 
 void Executor::drop(const Message& message) {
   using enum Message::Reach;
+  if (message.reach == kCaches) {
+    std::set<std::uint64_t> readers;
+    for (const Invalidation& each : message.invalidations)
+      readers.insert(each.readers.begin(), each.readers.end());
+    return parts_->tracker.send({{}, {readers.begin(), readers.end()}});
+  }
   if (message.reach == kCluster && parts_->host.pass_to_hub(message, false)) return;
   if (message.reach == kCluster) parts_->host.broadcast_loss(message.channel, message.made_at);
   parts_->channels.disconnect_audience(message.reach == kShard ? kShardChannel : kPlainChannel,
@@ -195,6 +211,7 @@ std::span<const Command> Executor::commands() const { return parts_->table.all()
 std::span<CommandStats> Executor::stats() { return parts_->stats; }
 std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors; }
 Host& Executor::host() { return parts_->host; }
+Tracker& Executor::tracker() const { return parts_->tracker; }
 Options& Executor::options() { return parts_->options; }
 Instant Executor::questioned_at() const { return parts_->questioned_at; }
 Instant Executor::now() const { return parts_->now; }

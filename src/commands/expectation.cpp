@@ -16,6 +16,9 @@ void expect(Call& call) {
   expectation.tells_of_messages = take("messages");
   expectation.large = take("large");
   expectation.only_repeat = take("repeat");
+  expectation.tracks = take("track");
+  if (at + 1 < call.size() && call[at + 1].size() == sizeof expectation.writer && take("writer"))
+    expectation.writer = load<std::uint64_t>(call[at++].data());
   if (at + 1 < call.size() && call[at + 1].size() == sizeof(Turn) && take("turn"))
     expectation.turn = load<Turn>(call[at++].data());
   if (at + 1 < call.size() && take("trail") && !(expectation.trail = decoded<messaging::Trail>(call[at++])))

@@ -28,6 +28,7 @@ Family stream_pending_commands();
 
 // Connections, transactions, scripts and messages.
 Family connection_commands();
+Family tracking_commands();
 Family introspection_commands();
 Family hot_key_commands();
 Family monitor_commands();
@@ -65,6 +66,7 @@ inline std::vector<Family> builtin_families() {
 
       // Connections, transactions, scripts and messages.
       connection_commands(),
+      tracking_commands(),
       introspection_commands(),
       hot_key_commands(),
       monitor_commands(),

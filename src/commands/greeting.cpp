@@ -29,10 +29,11 @@ std::optional<Hello> Hello::read(Args args, resp::Writer& reply) {
   return hello;
 }
 
+// The name and version are those of the protocol. With its cache on, redis-py accepts no other name.
 void Hello::write_answer(std::uint64_t client_id, bool primary, resp::Writer& reply) {
   reply.map(7);
   for (const std::string_view text :
-       std::initializer_list<std::string_view>{"server", "quorate", "version", kRedisVersion, "proto"})
+       std::initializer_list<std::string_view>{"server", "redis", "version", kRedisVersion, "proto"})
     reply.bulk(text);
   reply.integer(static_cast<int>(reply.protocol()));
   reply.bulk("id");

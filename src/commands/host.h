@@ -93,6 +93,8 @@ class Host {
   virtual bool follows(Slot /*slot*/, Epoch /*epoch*/) { return true; }
   // Whether the slot's last primary gave it up without having failed.
   virtual bool was_handed_over(Slot /*slot*/) { return false; }
+  // The open connection that has this id, or null.
+  virtual Session* find_session(std::uint64_t /*id*/) { return nullptr; }
   // The client, as CLIENT INFO shows it.
   virtual std::string describe(const Session& /*session*/) { return {}; }
   // Where the running command has come from.

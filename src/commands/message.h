@@ -52,11 +52,27 @@ inline constexpr std::size_t kMaxPublishedBytes = 64 << 20;  // By one request.
 // Whether a PUBLISH is a request of its own, or runs inside a script or transaction.
 enum class Publishing : std::uint8_t { kDirect, kForGateway, kInside };
 
+struct User;
+
+// Tells clients to drop keys from their caches.
+struct Invalidation {
+  // A gateway's client that tracks with NOLOOP. Only the links of its own user are told its number.
+  struct Writer {
+    std::uint64_t number = 0;
+    const User* user = nullptr;  // It is only compared.
+  };
+
+  std::vector<std::string> keys;       // None stands for all.
+  std::vector<std::uint64_t> readers;  // The clients' ids.
+  Writer writer;
+};
+
 struct Message {
   enum class Reach : std::uint8_t {
     kCluster,  // A channel's subscribers on every node.
     kNode,     // Those on this node.
     kShard,    // A shard channel's subscribers.
+    kCaches,   // The readers that its invalidations name.
   };
 
   Reach reach;
@@ -71,8 +87,16 @@ struct Message {
   messaging::Ledger::Arrival kept = 0;
   messaging::Ticket ticket;
   bool dropped = false;  // Too much waits for its hub, so its ticket fails.
+  std::vector<Invalidation> invalidations;
 
-  std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
+  std::size_t bytes() const {
+    std::size_t total = sizeof *this + channel.size() + text.size();
+    for (const Invalidation& each : invalidations) {
+      total += sizeof each + each.readers.size() * sizeof(std::uint64_t);
+      for (const std::string& key : each.keys) total += sizeof(std::string) + key.size();
+    }
+    return total;
+  }
 };
 
 }  // namespace quorate::commands

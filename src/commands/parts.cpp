@@ -78,7 +78,9 @@ void Executor::Parts::close_revoked(Session* own) {
     return true;
   };
   for (Session* session : sessions) {
-    if (!session->user->erased && (!session->subscriptions || may_listen(*session))) continue;
+    if (!session->user->erased && (!session->subscriptions || may_listen(*session)) &&
+        !tracker.has_lost_its_right(*session))
+      continue;
     session == own ? void(session->closing = true) : host.disconnect(*session);
   }
 }
@@ -180,9 +182,19 @@ void Executor::Parts::listen() {
   if (!std::exchange(listening, true)) db.set_listener(this);
 }
 
+void Executor::Parts::track(Session& session, Tracking tracking) {
+  tracker.start(session, std::move(tracking));
+  listen();
+}
+
+void Executor::Parts::end_watches_and_waits(SlotTest in) {
+  transactions.fail_watches_in(in);
+  waiters.wake_in(in);
+}
+
 void Executor::Parts::slots_rewritten(SlotTest rewritten) {
-  transactions.fail_watches_in(rewritten);
-  waiters.wake_in(rewritten);
+  end_watches_and_waits(rewritten);
+  tracker.everything_changed();
 }
 
 void Executor::Parts::entries_applied(std::string_view entries) {
@@ -194,6 +206,7 @@ void Executor::Parts::entries_applied(std::string_view entries) {
       dropped.set(slot);
     } else if (keyspace::concerns_a_key(code)) {
       key_changed(slot, key);
+      if (tracker.active()) tracker.key_changed(key, nullptr);
     }
   });
   if (dropped.any()) slots_rewritten([&](Slot slot) { return dropped[slot]; });
@@ -206,10 +219,15 @@ void Executor::Parts::key_changed(Slot slot, std::string_view key) {
 }
 
 void Executor::Parts::effect_added(Slot slot, std::string_view key, keyspace::EffectCode code) {
-  if (slot != kLibrarySlot) notifier.effect_added(key, code);
+  if (slot == kLibrarySlot) return;
+  notifier.effect_added(key, code);
+  // key_changed() would not do: it skips a second write, though a transaction may have read between the two.
+  if (tracker.active())
+    tracker.key_changed(key, db.cause() == keyspace::Keyspace::Cause::kCommand ? current.session : nullptr);
 }
 
 void Executor::Parts::slot_dropping(Slot slot) {
+  if (db.served().contains(slot)) tracker.everything_changed();
   // Served slots go all together, so one pass over the watched keys does for all that a request drops.
   if (!db.served().contains(slot) || (current.session != nullptr && std::exchange(current.flushed, true)))
     return;

@@ -17,6 +17,7 @@
 #include "commands/publisher_order.h"
 #include "commands/shard_backlog.h"
 #include "commands/table.h"
+#include "commands/tracker.h"
 #include "commands/transaction.h"
 #include "commands/waiters.h"
 #include "keyspace/prefetcher.h"
@@ -76,12 +77,15 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
   void conclude(const Call& call, resp::Buffer& out, std::size_t start);
 
-  // The keyspace reports changes only from this call until no one watches or waits any more.
+  // The keyspace reports changes only from this call until no one watches, waits or tracks any more.
   void listen();
+  void track(Session& session, Tracking tracking);
 
-  // For changes that were applied as entries, of which no listener hears: fails watches and wakes clients.
+  // For changes that were applied as entries, of which no listener hears: fails watches, wakes clients and
+  // drops their caches.
   void slots_rewritten(SlotTest rewritten);
   void entries_applied(std::string_view entries);  // The same, for just the keys that they change.
+  void end_watches_and_waits(SlotTest in);
   void publish(Message::Reach reach, std::string_view channel, std::string_view text) {
     messages.push_back({reach, std::string(channel), std::string(text), now});
     current.published_bytes += messages.back().bytes();
@@ -151,6 +155,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::vector<Message> messages;  // Published, and not yet taken by the server.
   std::size_t messages_before_undo = 0;
   Notifier notifier{db, channels, messages};
+  Tracker tracker{host, table, users};
   Evictor evictor{db, host};
   TokenReserve token_reserve;
   HotKeys hot_keys{table, options.seed};

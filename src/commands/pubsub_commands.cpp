@@ -37,7 +37,7 @@ void subscribe(Call& call) {
   for (const std::string_view name : call.args.subspan(1)) {
     channels_of(call).subscribe(call.session, kKind, name, call.reply);
   }
-  call.db.set_prompt_expiry(call.executor.parts().notifier.reports_expiry());
+  if (call.executor.parts().notifier.reports_expiry()) call.db.set_prompt_expiry(true);
 }
 
 template <ChannelKind kKind>

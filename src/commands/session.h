@@ -19,6 +19,7 @@ namespace quorate::commands {
 struct Blocked;
 struct Listing;
 struct Subscriptions;
+struct Tracking;
 struct Transaction;
 struct User;
 
@@ -36,6 +37,8 @@ struct Expectation {
   bool tells_of_messages = false;  // Its answer shows whether it may have published.
   bool large = false;              // Its reply may be of any size.
   bool only_repeat = false;        // It is shed, unless it is a repeat under ONCE.
+  bool tracks = false;             // The link is to hear when the keys that it reads change.
+  std::uint64_t writer = 0;        // Names its client in the invalidations that it causes, unless it is 0.
   bool in_force = false;           // The request is running.
 };
 
@@ -56,6 +59,7 @@ struct Session {
   };
   SubscriptionCounts subscription_counts() const;
   bool takes_codes() const { return gateway_level >= kThirdProtocolLevel; }  // With its refusals.
+  bool tracks_for_gateway() const { return expectation && expectation->in_force && expectation->tracks; }
   std::size_t held_bytes() const;  // Memory taken by queued commands, watches, subscriptions and a wait.
 
   std::uint64_t id = 0;  // Set by the server.
@@ -86,6 +90,7 @@ struct Session {
   std::unique_ptr<Subscriptions> subscriptions;
   std::unique_ptr<Expectation> expectation;
   std::unique_ptr<Listing> listing;
+  std::unique_ptr<Tracking> tracking;
 };
 
 // Whether CLIENT SETNAME and SETINFO may take this value.

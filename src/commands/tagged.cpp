@@ -109,9 +109,8 @@ constexpr Command kTaggedCommands[] = {
     {"gateway|cancel", 2, kTaggedFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -4, kTaggedFlags, Group::kConnection, kNoKeys, expect,
-     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [REPEAT] [TURN turn] [TRAIL trail] [SLOTS ranges "
-     "[recovery] | "
-     "SCRIPTS sha1 [sha1 ...]]",
+     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [REPEAT] [TRACK] [WRITER number] [TURN turn] "
+     "[TRAIL trail] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
     {"gateway|for", -4, kTaggedFlags, Group::kConnection, kNoKeys, reject_caller,
@@ -180,6 +179,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (verdict == Verdict::kRun && !has_expected_slots(parts, session)) return refuse(Reason::kOtherSlots);
 
   if (session.expectation) session.expectation->in_force = true;
+  if (session.tracks_for_gateway() && !session.tracking) parts.track(session, {Tracking::Mode::kOptIn});
   const bool stores = tag.sequence != 0 && executor.need(session, request).access == Access::kWrite;
   const std::size_t start = out.size();
   out.append(sessions::kFinalReply);

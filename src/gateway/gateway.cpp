@@ -32,7 +32,8 @@ Instant Gateway::turn() {
   forwarder_.turn(now);
   const Instant clients_due = clients_.turn(now);
   const Instant due = std::min({clients_due, logins_.turn(now), forwarder_.turn(now), directory_.turn(now)});
-  return (clients_.has_work() ? now : due) + clock_.stalled();
+  const Instant caches_due = clients_.caches().turn(now);
+  return (clients_.has_work() ? now : std::min(due, caches_due)) + clock_.stalled();
 }
 
 }  // namespace quorate::gateway

@@ -65,6 +65,14 @@ void CommandHost::push(commands::Session& session, std::string_view message) {
   parts_.dispatcher.push(static_cast<Connection&>(session), message);
 }
 
+commands::Session* CommandHost::find_session(std::uint64_t id) {
+  const Clients::ById& clients = families.client.clients.all();
+  const auto found = clients.find(id);
+  if (found == clients.end()) return nullptr;
+  Connection& client = *found->second;
+  return client.ending() || client.state == Connection::State::kRelaying ? nullptr : &client;
+}
+
 void CommandHost::guard_message(commands::Session& subscriber) {
   parts_.dispatcher.guard_message(static_cast<Connection&>(subscriber));
 }

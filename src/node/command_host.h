@@ -40,6 +40,7 @@ class CommandHost final : public FamilyHost {
   bool has_stood_in_for(Slot slot) override { return parts_.stand_in.covers(slot); }
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
+  commands::Session* find_session(std::uint64_t id) override;
   void guard_message(commands::Session& subscriber) override;
   bool is_backed_up(std::string_view channel, commands::Publishing publishing) override {
     return parts_.messenger.is_backed_up(channel, publishing);

@@ -1,5 +1,7 @@
 #include "node/memory_keeper.h"
 
+#include "commands/tracker.h"
+
 namespace quorate::node {
 namespace {
 
@@ -36,6 +38,10 @@ MemoryKeeper::MemoryKeeper(Parts parts) : parts_(parts) {
                      parts_.executor.options().script_memory =
                          std::min(bytes, commands::Options().script_memory);
                    }});
+  budget_.add({.name = "tracking",
+               .held = [this] { return parts_.executor.tracker().table().bytes(); },
+               .allow = [this](std::size_t bytes) { parts_.executor.tracker().limit_bytes(bytes); },
+               .rank = memory::Rank::kCache});
   budget_.add({.name = "links", .held = [this] { return parts_.links.buffer_bytes(); }});
   parts_.clients.room().draw_on(
       budget_, parts_.settings.tls_for_clients(), [this] { return parts_.clients.counted_bytes(); },

@@ -31,6 +31,7 @@ Command& Call::blank() const {
   request.runs_others = command.has(commands::kRunsOthers);
   request.may_only_read = request.has_once = command.keys.inner_at != 0;
   request.only_if_repeat = only_if_repeat;
+  request.tracked = client.tracking && Caches::covers(*this);
   request.kind = command.has(commands::kWrite) || publishes ? kWrite
                  : command.has(commands::kRunsOthers)       ? kScriptedRead
                                                             : kRead;
@@ -59,6 +60,7 @@ bool Call::is_brief(const Command& request) const {
 }
 
 void Call::submit(Command& request) const {
+  request.tracked &= !request.blocks() && !request.hasty;
   if (request.hasty) return parts.forwarder.submit(client, request);
   if (client.no_room) [[unlikely]] {
     client.no_room->judge(Requests::holding(request), client.position);
@@ -159,6 +161,20 @@ void forward(Call& call) { call.send(call.request()); }
 void refuse(Call& call) {
   call.fail(fmt::format("ERR A gateway does not carry '{}'. Send it to a node; quorate status lists them",
                         call.command.name));
+}
+
+Reach reach_of(const commands::Table& table, const Command& request) {
+  std::vector<std::string_view> args;
+  std::string_view rest = request.arguments;
+  for (resp::Token token; resp::read_token(rest, token) == resp::ReadStatus::kComplete;)
+    args.push_back(token.text);
+  const commands::Command* const command = args.empty() ? nullptr : table.find(args);
+  if (command == nullptr || request.blocks() || !command->accepts(args.size()) ||
+      command->has(commands::kRunsOthers | commands::kReadsOtherKeys))
+    return {};
+  Reach reach{.any_key = false, .adds_nothing = command->only_reads_or_deletes()};
+  table.for_each_key(*command, args, [&](std::string_view key) { reach.keys.push_back(key); });
+  return reach;
 }
 
 std::vector<std::string_view> elements_of(std::string_view reply) {

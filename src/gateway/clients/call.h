@@ -84,6 +84,14 @@ inline constexpr Duration kLongestDelivery = 6s;
 
 void append_bulks(std::string& out, Args args);
 
+// The keys that a request may touch.
+struct Reach {
+  std::vector<std::string_view> keys;
+  bool any_key = true;
+  bool adds_nothing = false;
+};
+Reach reach_of(const commands::Table& table, const Command& request);
+
 using Handler = void (*)(Call& call);
 
 struct Rule {
@@ -112,6 +120,7 @@ Rules durability_rules();
 Rules transaction_rules();
 Rules script_rules();
 Rules subscription_rules();
+Rules tracking_rules();
 
 void forward(Call& call);
 void publish(Call& call);

@@ -11,8 +11,9 @@ std::string Client::sender() const {
 }
 
 std::size_t Client::memory() const {
-  return request_bytes() + replies.bytes() + gathered_bytes + (watches ? watches->versions.size() : 0) +
-         (transaction ? transaction->commands.size() : 0) + (subscriber ? subscriber->bytes() : 0) +
+  return request_bytes() + replies.bytes() + gathered_bytes + keys_to_track.size() +
+         (watches ? watches->versions.size() : 0) + (transaction ? transaction->commands.size() : 0) +
+         (subscriber ? subscriber->bytes() : 0) +
          (socket != nullptr ? socket->unsent_bytes() + socket->backlog_bytes() : 0);
 }
 
@@ -60,6 +61,7 @@ bool Client::has_room_for(Ticket ticket, std::size_t reply_bytes) const {
 }
 
 void Client::on_write_failed(Ticket ticket, bool in_doubt) {
+  if (in_doubt) clients.caches().write_left_in_doubt(*this);
   unaware_of_doubt = in_doubt || (unaware_of_doubt && (untold_failure || position < unaware_until));
   untold_failure = std::max(untold_failure.value_or(0), ticket);
 }
@@ -81,7 +83,8 @@ void Client::extend_unawareness() {
 
 void Client::on_message(std::int64_t count, std::string_view elements) {
   if (socket == nullptr || closing || doomed) return;
-  if (socket->unsent_bytes() + replies.bytes() > clients.parts().dialler.options.subscriber_backlog)
+  if ((subscriber || broadcast) &&
+      socket->unsent_bytes() + replies.bytes() > clients.parts().dialler.options.subscriber_backlog)
     return clients.shed(*this);
   std::string header;
   resp::append_header(header, protocol == resp::Protocol::kResp3 ? '>' : '*', count);
@@ -89,6 +92,18 @@ void Client::on_message(std::int64_t count, std::string_view elements) {
   for (const std::string_view part : {std::string_view(header), elements})
     blocking ? replies.append_before_last(part) : replies.append(part);
   clients.count(*this);
+}
+
+void Client::drop_cache() {
+  static const std::string push = commands::encode_invalidation(resp::Protocol::kResp3, {});
+  if (tracking) on_invalidation(push);
+}
+
+// For the reason that Tracker::refusing gives.
+void Client::on_tracked_read_failed(const Command& read) {
+  const Reach reach = reach_of(clients.parts().table, read);
+  const std::vector<std::string> keys(reach.keys.begin(), reach.keys.end());
+  if (tracking && !keys.empty()) replies.overtake(commands::encode_invalidation(protocol, keys));
 }
 
 // It would otherwise listen in vain.

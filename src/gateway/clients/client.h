@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/prefetch.h"
+#include "commands/tracking.h"
 #include "gateway/clients/no_room.h"
 #include "gateway/clients/reply_queue.h"
 #include "gateway/clients/script_text.h"
@@ -20,6 +21,7 @@
 
 namespace quorate::gateway {
 
+class Broadcast;
 class Clients;
 
 // Writes one reply from those to a command's parts, which are in the order of the parts.
@@ -36,14 +38,15 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   // Why it reads no further request for now.
   enum class Wait : std::uint8_t {
     kNone,
-    kRoom,     // It has too much in flight.
-    kTurn,     // At the gateway's thread, or at a shard that is behind.
-    kQuiet,    // Until all that it has sent is answered.
-    kReader,   // It has too much output unsent.
-    kRecords,  // All clients together have too many requests under way for one with many parts.
-    kVerdict,  // On `candidate`.
-    kMap,      // A newer one than `map_seen`, until `map_awaited_until`.
-    kLeaving,  // For the gateway that has replaced this one.
+    kRoom,       // It has too much in flight.
+    kTurn,       // At the gateway's thread, or at a shard that is behind.
+    kQuiet,      // Until all that it has sent is answered.
+    kReader,     // It has too much output unsent.
+    kRecords,    // All clients together have too many requests under way for one with many parts.
+    kVerdict,    // On `candidate`.
+    kMap,        // A newer one than `map_seen`, until `map_awaited_until`.
+    kBroadcast,  // The links of `awaited_broadcast`.
+    kLeaving,    // For the gateway that has replaced this one.
   };
   struct Gather {
     std::vector<std::string> parts;
@@ -113,12 +116,14 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool quiet() const { return requests() == 0 && !subscribing; }
   // What it has begun needs further requests, or a further run of one that was put off.
   bool is_amid_commands() const {
-    return transaction || watches || candidate || fan_out || confirming || stream_ids;
+    return transaction || watches || candidate || fan_out || confirming || stream_ids || awaited_broadcast;
   }
   bool needs_looks() const { return (wait != Wait::kNone && wait != Wait::kTurn) || closing; }
   bool is_being_shed() const { return claim && claim->sheds(position); }
   std::size_t memory() const;
   void extend_unawareness();
+  bool is_writer(std::uint64_t number) const { return number != 0 && number == writer; }
+  void on_invalidation(std::string_view push) { on_message(2, push.substr(push.find('$'))); }
 
   std::size_t on_input(std::string_view bytes) override;
   void on_preview() const override { prefetch_bytes(this, sizeof *this); }
@@ -132,6 +137,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   }
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_no_room(const Request& write, std::string_view reply) override;
+  void drop_cache() override;
+  void on_tracked_read_failed(const Command& read) override;
   bool consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) override;
   std::string sender() const override;
   void on_message(std::int64_t count, std::string_view elements) override;
@@ -188,6 +195,10 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<Watches> watches;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;
+  std::unique_ptr<commands::Tracking> tracking;
+  std::shared_ptr<Broadcast> broadcast;  // With BCAST.
+  std::shared_ptr<Broadcast> awaited_broadcast;
+  std::string keys_to_track;              // Of its open transaction or its blocking read, encoded.
   std::optional<std::string> stream_ids;  // A reply that says what `$` stands for in the next XREAD.
 };
 

@@ -114,6 +114,8 @@ bool Clients::wait_is_over(Client& client) {
       return parts_.map.version() != client.map_seen || parts_.dialler.host.now() >= client.map_awaited_until;
     case Wait::kVerdict:
       return parts_.logins.judge(client.candidate, client.candidate_since);
+    case Wait::kBroadcast:
+      return client.awaited_broadcast->is_settled();
     case Wait::kLeaving:
       return !client.leaving || client.is_amid_commands();
     case Wait::kNone:
@@ -146,7 +148,7 @@ Instant Clients::turn(Instant now) {
 
 void Clients::go_on(Client& client) {
   client.wait = Wait::kNone;
-  client.blocking = false;
+  if (std::exchange(client.blocking, false)) caches_.wait_ended(client);
   client.read_on_from = kNever;
   client.socket->pause_input(draining_);
   client.socket->offer_input();
@@ -168,8 +170,9 @@ void Clients::look_at(Client& client) {
   if (reads_on || (client.socket != nullptr && is_slow_reader(client))) client.socket->pause_input(draining_);
   // Nothing reports the end of these waits, so they are looked at in every turn.
   const bool polled =
-      client.socket != nullptr && (client.wait == Wait::kReader || client.wait == Wait::kRecords ||
-                                   client.wait == Wait::kVerdict || client.wait == Wait::kMap);
+      client.socket != nullptr &&
+      (client.wait == Wait::kReader || client.wait == Wait::kRecords || client.wait == Wait::kVerdict ||
+       client.wait == Wait::kMap || client.wait == Wait::kBroadcast);
   if ((polled || (far_ahead && !reads_on)) && !std::exchange(client.listed, true)) listed_.push_back(&client);
   count(client);
   if (client.socket != nullptr || client.requests() > 0 || client.listed) return;
@@ -188,6 +191,7 @@ void Clients::close(Client& client) {
   client.transaction.reset();
   client.subscribing.reset();
   client.subscriber.reset();
+  caches_.stop(client);
   parts_.forwarder.abandon(client);
   look_again(client);
 }

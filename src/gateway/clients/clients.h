@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/connection_quota.h"
+#include "gateway/clients/caches.h"
 #include "gateway/clients/call.h"
 #include "gateway/clients/key_census.h"
 #include "gateway/clients/turns.h"
@@ -35,6 +36,7 @@ class Clients {
   memory::ClientRoom& room() { return room_; }
   Parts& parts() { return parts_; }
   Turns& turns() { return turns_; }
+  Caches& caches() { return caches_; }
 
   // For a client's callbacks and handlers.
   std::size_t read(Client& client, std::string_view input);
@@ -88,6 +90,7 @@ class Clients {
   Parts parts_;
   const Options& options_;
   Turns turns_{parts_};
+  Caches caches_{parts_};
   std::vector<Rule> rules_;  // By command id.
   ById clients_;
   std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.

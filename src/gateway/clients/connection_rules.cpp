@@ -15,6 +15,8 @@ std::shared_ptr<Login> check_login(Call& call, std::string_view user, std::strin
                                    bool anonymous = false) {
   if (!anonymous && (user.empty() || user.size() > kLongestPassword || password.size() > kLongestPassword))
     return call.fail(text_of(resp::Reason::kWrongPass)), nullptr;
+  if (call.client.broadcast && user != call.client.login->name())
+    return call.fail("ERR Turn BCAST tracking off before you log in as another user"), nullptr;
   if (!call.await_verdict(user, password)) return nullptr;
   std::shared_ptr<Login> login = std::move(call.client.candidate);
   return call.admits(*login) ? login : nullptr;
@@ -31,6 +33,8 @@ void auth(Call& call) {
 void hello(Call& call) {
   const auto asked = commands::Hello::read(call.args, call.reply);
   if (!asked) return;
+  if (call.client.tracking && asked->protocol != resp::Protocol::kResp3)
+    return call.fail("ERR A gateway tracks keys only in RESP3, so turn tracking off first");
   std::shared_ptr<Login> login = asked->login ? check_login(call, asked->login->user, asked->login->password)
                                  : call.client.login ? call.client.login
                                                      : check_login(call, "", "", true);
@@ -65,6 +69,7 @@ void quit(Call& call) {
 void reset(Call& call) {
   end_transaction(call);
   call.client.subscriber.reset();
+  call.client.clients.caches().stop(call.client);
   call.client.name.clear();
   call.client.stale_reads = false;
   call.log_in(nullptr, resp::Protocol::kResp2);
@@ -97,14 +102,18 @@ void setinfo(Call& call) {
 std::string describe(const Client& client, Instant now) {
   const auto count = [&](ChannelKind kind) { return client.subscriber ? client.subscriber->count(kind) : 0; };
   return fmt::format(
-      "id={} addr={} laddr={} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} multi={} "
+      "id={} addr={} laddr={} name={} age={} idle={} flags={}{} db=0 sub={} psub={} ssub={} multi={} "
       "tot-mem={} user={} resp={} lib-name={} lib-ver={}\n",
       client.id, client.endpoints.peer, client.endpoints.local.text(), client.name,
       to_millis(now - client.opened_at) / 1000, to_millis(now - client.active_at) / 1000,
-      client.subscribed()  ? 'P'
-      : client.transaction ? 'x'
-      : client.blocking    ? 'b'
-                           : 'N',
+      client.subscribed()  ? "P"
+      : client.transaction ? "x"
+      : client.blocking    ? "b"
+      : client.tracking    ? ""
+                           : "N",
+      client.broadcast  ? "tB"
+      : client.tracking ? "t"
+                        : "",
       count(ChannelKind::kPlain), count(ChannelKind::kPattern), count(ChannelKind::kShard),
       client.transaction ? static_cast<int>(client.transaction->count) - 1 : -1, client.memory(),
       client.login->name(), static_cast<int>(client.protocol), client.library_name, client.library_version);

@@ -33,7 +33,7 @@ Clients::Clients(Parts parts)
   for (const bool containers : {true, false}) {
     for (const Rules rules :
          {connection_rules(), server_rules(), spanning_rules(), inspection_rules(), blocking_rules(),
-          durability_rules(), transaction_rules(), script_rules(), subscription_rules()}) {
+          durability_rules(), transaction_rules(), script_rules(), subscription_rules(), tracking_rules()}) {
       for (const Rule& rule : rules) {
         const commands::Command* const command = table.find_full_name(rule.name);
         if (command == nullptr || (command->subcommand_count != 0) != containers) continue;
@@ -100,11 +100,13 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
       Call call{parts_, client, *command, args, encoded, kNoSlot, false, now, reply};
       if (client.watches && !call.await_quiet()) return false;
       end_transaction(call);
+      if (client.tracking) caches_.request_ended(client, nullptr);
       return reply.error(commands::discarded_error(error)), true;
     }
     reply.error(error);
     if (client.transaction) client.transaction->rejected = true;
     client.closing = is_http(args);
+    if (client.tracking) caches_.request_ended(client, nullptr);
     return true;
   }
   Call call{parts_, client, *command, args, encoded, kNoSlot, false, now, reply};
@@ -115,6 +117,8 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
   });
   dispatch(call);
   QUORATE_CHECK(!call.put_off || own_reply_.empty());
+  if (client.tracking && !call.put_off)
+    caches_.request_ended(client, &call, own_reply_.view().starts_with('-'));
   return !call.put_off;
 }
 

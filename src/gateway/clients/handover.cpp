@@ -84,6 +84,7 @@ void Handover::take_in(Client& client, const handover::Traveller& traveller) {
   client.order.inherit(parts_.map, traveller.order, same_cluster);
   if (!QUORATE_BROKEN("handover_writes"))
     client.written_shards.inherit(parts_.map, traveller.written, same_cluster);
+  if (traveller.tracking) clients_.caches().take_in(client, *traveller.tracking);
 }
 
 void Handover::answer_questions() {
@@ -163,6 +164,7 @@ bool Handover::try_to_pass(Client& client, Instant now) {
                                 .next_ticket = client.replies.next_ticket(),
                                 .stale_reads = client.stale_reads};
   if (client.login) traveller.login = {client.login->user, client.login->password};
+  if (client.tracking) traveller.tracking = *client.tracking;
   send(traveller, std::exchange(client.socket, nullptr));
   ++parts_.dialler.stats.clients_passed_on;
   clients_.close(client);

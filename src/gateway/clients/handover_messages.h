@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/codec.h"
+#include "commands/tracking.h"
 #include "gateway/forwarding/client_order.h"
 #include "gateway/forwarding/written_shards.h"
 #include "resp/writer.h"
@@ -52,8 +53,9 @@ struct Traveller {
   ClientOrder::Summary order;
   std::uint64_t next_ticket = 0;
   bool stale_reads = false;
+  std::optional<commands::Tracking> tracking;
   QUORATE_FIELDS(id, login, protocol, name, library_name, library_version, cluster, written, doubted, order,
-                 next_ticket, stale_reads)
+                 next_ticket, stale_reads, tracking)
 };
 
 using Message = std::variant<Script, Briefed, Ask, Verdict, Traveller>;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/testing.h"
+#include "gateway/clients/call.h"
 #include "gateway/core/link.h"
 #include "gateway/forwarding/errors.h"
 #include "resp/errors.h"
@@ -12,26 +13,7 @@
 namespace quorate::gateway {
 namespace {
 
-struct Reach {
-  std::vector<std::size_t> keys;  // Their hashes.
-  bool any_key = true;
-  bool adds_nothing = false;
-};
-
-Reach reach_of(const commands::Table& table, const Command& request) {
-  std::vector<std::string_view> args;
-  std::string_view rest = request.arguments;
-  for (resp::Token token; resp::read_token(rest, token) == resp::ReadStatus::kComplete;)
-    args.push_back(token.text);
-  const commands::Command* const command = args.empty() ? nullptr : table.find(args);
-  if (command == nullptr || request.blocks() || !command->accepts(args.size()) ||
-      command->has(commands::kRunsOthers | commands::kReadsOtherKeys))
-    return {};
-  Reach reach{.any_key = false, .adds_nothing = command->only_reads_or_deletes()};
-  table.for_each_key(*command, args,
-                     [&](std::string_view key) { reach.keys.push_back(std::hash<std::string_view>()(key)); });
-  return reach;
-}
+constexpr std::hash<std::string_view> kHashOfKey;
 
 }  // namespace
 
@@ -48,7 +30,7 @@ void NoRoom::add(const Request& write, std::string_view reply, std::uint64_t pos
   const std::string_view error = resp::root_error(error_text(reply));
   slot.error = as_worded(resp::reason_of(error), error);
   const Reach reach = reach_of(table_, write.command());
-  slot.keys.insert(reach.keys.begin(), reach.keys.end());
+  for (const std::string_view key : reach.keys) slot.keys.insert(kHashOfKey(key));
   slot.any_key |= reach.any_key;
   for (Request* behind = write.later; behind != nullptr && !QUORATE_BROKEN("N7_oom_chain");
        behind = behind->later)
@@ -64,9 +46,9 @@ void NoRoom::judge(Request& request, std::uint64_t position) {
 
 void NoRoom::refuse_if_dependent(Request& request, FullSlot& slot) const {
   const Reach reach = reach_of(table_, request.command());
-  const auto is_refused = [&](std::size_t key) { return slot.keys.contains(key); };
+  const auto is_refused = [&](std::string_view key) { return slot.keys.contains(kHashOfKey(key)); };
   if (reach.adds_nothing && !slot.any_key && std::ranges::none_of(reach.keys, is_refused)) return;
-  slot.keys.insert(reach.keys.begin(), reach.keys.end());
+  for (const std::string_view key : reach.keys) slot.keys.insert(kHashOfKey(key));
   slot.any_key |= reach.any_key;
   const bool is_exec = request.command().preamble_commands != 0;
   request.trouble.last_word = std::make_unique<resp::Refusal>(

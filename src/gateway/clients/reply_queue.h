@@ -40,6 +40,7 @@ class ReplyQueue {
     if (socket_ != nullptr) overtaking_ += push;
     overtaken_ = end_ - 1;
   }
+  void overtake(std::string_view push) { write(push); }
 
   // The socket is gone, so replies are dropped from now on.
   void detach() {

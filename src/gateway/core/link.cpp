@@ -135,6 +135,15 @@ void Link::feel() {
   flush();
 }
 
+bool Link::feel_while_idle(Instant now) {
+  constexpr Duration kFeelEvery = 1s;
+  if (!ready() || now < std::max(felt_at_, heard_at_) + kFeelEvery) return true;
+  felt_at_ = now;
+  if (is_unacknowledged()) return false;
+  feel();
+  return true;
+}
+
 void Link::close() {
   if (socket_ == nullptr) return;
   if (!ready() && is_unacknowledged()) dialler_.note_unreached(first_hop_);

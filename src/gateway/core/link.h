@@ -1,6 +1,7 @@
 // A connection to a node. It logs in, checks the node's cluster, and then cuts its input into whole replies.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -96,6 +97,8 @@ struct Dialler {
   std::map<std::uint64_t, std::uint64_t> subscriber_links;  // By their numbers, the ids of their clients.
   // Nodes that have ended a link of a login with several passwords, since the last turn.
   std::vector<std::pair<std::shared_ptr<Login>, Address>> hang_ups;
+  std::function<void(const Login& login, std::string_view push)> invalidate;
+  bool missed_invalidations = false;  // Since the last turn, so clients must drop all that they cache.
   std::vector<std::unique_ptr<Link>> retired;
   Instant quiet_until = Instant::min();
 };
@@ -130,6 +133,9 @@ class Link : SocketUser {
   bool is_unacknowledged() const { return socket_->is_unacknowledged(); }
   // Sends a blank line, which a node ignores.
   void feel();
+  // A link that is cut looks the same as one whose node has nothing to push. This feels it after each idle
+  // second, and returns false if the last try is still unacknowledged.
+  bool feel_while_idle(Instant now);
   void send(std::initializer_list<std::string_view> command);
   // No callback follows.
   void close();
@@ -171,6 +177,7 @@ class Link : SocketUser {
   bool garbled_ = false;
   std::optional<resp::Reason> code_;
   Instant heard_at_;
+  Instant felt_at_{};
   resp::ReplyScanner scanner_;
 };
 

@@ -110,6 +110,8 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
   }
   if (!final) return take_refusal(request, link, as_worded(reason, error_text(reply)), now);
   reply.remove_prefix(tagged ? sessions::kFinalReply.size() : 0);
+  // A node that sheds may have refused the expectation alone.
+  if (request.command().tracked && !request.sent()->understood) request.origin->drop_cache();
   if (with_trail) request.origin->order.extend_trail(take_trail(reply));
   const Command::Route route = request.command().route;
   const bool published = route == Command::kByKeys ? after_messages : route != Command::kNoRoute;

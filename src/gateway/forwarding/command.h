@@ -61,6 +61,7 @@ struct CommandTraits {
   bool runs_others = false;    // It is a script or a transaction, whose size says nothing of its work.
   bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
   bool has_once = false;
+  bool tracked = false;         // Its client may cache the reply.
   bool only_if_repeat = false;  // It is shed, unless its shard finds that its ONCE has run.
   // With no slot it goes to `pinned_shard`, or with none to the map's home.
   Slot slot = kNoSlot;

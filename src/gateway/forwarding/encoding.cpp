@@ -19,6 +19,10 @@ std::vector<std::string_view> switches_of(const Request& request) {
   if (command.route == Command::kByKeys) words.emplace_back("MESSAGES");
   if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
   if (command.only_if_repeat) words.emplace_back("REPEAT");
+  if (command.tracked) words.emplace_back("TRACK");
+  if (const std::uint64_t& writer = request.origin->writer;
+      command.kind == Command::Kind::kWrite && writer != 0)
+    words.insert(words.end(), {"WRITER", {reinterpret_cast<const char*>(&writer), sizeof writer}});
   if (const commands::Turn& turn = request.origin->order.turn(); command.route != Command::kNoRoute)
     words.insert(words.end(), {"TURN", {reinterpret_cast<const char*>(&turn), sizeof turn}});
   if (const std::string_view trail = request.origin->order.trail();

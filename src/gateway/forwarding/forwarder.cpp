@@ -71,6 +71,8 @@ void Forwarder::submit(Origin& origin, Command& command) {
   Request& request = Requests::holding(command);
   request.origin = &origin;
   request.sent_as = command.kind;
+  // Its expectation needs a tag.
+  if (command.tracked && !request.is_tagged()) request.sent_as = Command::Kind::kScriptedRead;
   origin.add_request(command);
   if (command.is_ordered()) {
     origin.order.append(request);

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/prefetch.h"
 #include "base/testing.h"
+#include "commands/tracking.h"
 #include "gateway/forwarding/loads.h"
 
 namespace quorate::gateway {
@@ -44,6 +45,7 @@ void DataLink::on_preview() const {
 
 void DataLink::note_sender(Request& request) {
   constexpr std::int64_t kSample = 64;
+  tracks |= request.command().tracked;
   senders_.count(request.origin->eager);
   if (senders_.arrivals < kSample) return;
   const bool patient = std::exchange(senders_, {}).is_rare();
@@ -72,6 +74,7 @@ void DataLink::on_ready() {
 void DataLink::on_reply(std::string_view reply) {
   looks_unacknowledged = 0;
   if (exempt) profile_.exempt_at = heard_at();
+  if (tracks && commands::is_invalidation(reply)) return pool_.dialler_.invalidate(*profile_.login, reply);
   if (reply.starts_with('>') && shared) [[unlikely]] {
     if (const auto notice = resp::LoadNotice::parse(reply)) return pool_.user_.on_notice(*this, *notice);
   }
@@ -243,6 +246,7 @@ void LinkPool::drop(DataLink& link, std::string_view why) {
 }
 
 void LinkPool::remove(DataLink& link) {
+  dialler_.missed_invalidations |= link.tracks && !QUORATE_BROKEN("tracking_lost_link");
   NodeLinks& links = link.links;
   --links.count;
   if (link.shared) {
@@ -263,7 +267,18 @@ std::vector<DataLink*> LinkPool::busy_links() const {
   return busy;
 }
 
+void LinkPool::feel_tracking_links(Instant now) {
+  std::vector<DataLink*> cut;
+  for (const std::unique_ptr<DataLink>& link : links_) {
+    if (link->tracks && link->in_flight.empty() && !link->feel_while_idle(now)) cut.push_back(link.get());
+  }
+  for (DataLink* const link : cut) {
+    if (link->ready()) drop(*link, "its packets do not get through");
+  }
+}
+
 void LinkPool::tend(Instant now) {
+  feel_tracking_links(now);
   for (Profile& profile : profiles_) {
     if (profile.clients > 0) profile.used_at = now;
     if (now > profile.used_at + kKeepUnused) profile.routes.clear();
@@ -284,7 +299,8 @@ void LinkPool::tend(Instant now) {
     } else if (link.greeted && link.in_flight.empty() && link.borrower == nullptr) {
       const bool unused = &link == link.links.bypass ? now > link.links.writes_held_at + kKeepBypass
                                                      : !link.shared && now > link.busy_since + kKeepUnused;
-      if (unused || now > link.links.wanted_at + kKeepUnwanted) remove(link);
+      // The end of a link that tracks would empty every client's cache.
+      if ((unused && !link.tracks) || now > link.links.wanted_at + kKeepUnwanted) remove(link);
     }
   }
   for (Profile& profile : profiles_) {

@@ -48,6 +48,7 @@ class DataLink final : public Link {
   std::size_t request_bytes = 0;        // In flight.
   std::size_t large_bytes = 0;          // Of the large replies that it owes.
   unsigned looks_unacknowledged = 0;    // In a row, by Paths.
+  bool tracks = false;                  // Clients' caches depend on it.
   bool greeted = false;
   bool exempt = false;  // Its node has said that its user is never shed.
   std::shared_ptr<overload::RequestCost>
@@ -169,6 +170,7 @@ class LinkPool {
   void look_for_held_writes(Profile& profile, NodeLinks& links, Instant now);
   DataLink& dial(Profile& profile, NodeLinks& links, bool shared);
   void fail_dial(DataLink& link, std::string_view why, bool denied);
+  void feel_tracking_links(Instant now);
   void remove(DataLink& link);
 
   Dialler& dialler_;

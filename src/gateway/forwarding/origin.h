@@ -40,6 +40,9 @@ class Origin {
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
   // That write has got OOM. This may give a last word to the requests behind it.
   virtual void on_no_room(const Request& /*write*/, std::string_view /*reply*/) {}
+  // A tracked read has run without being tracked, or has failed. on_answer() may follow.
+  virtual void drop_cache() {}
+  virtual void on_tracked_read_failed(const Command& /*read*/) {}
   // The shard has shed so many of its requests. If true, they are refused, and so is all that it has sent for
   // that shard since. Otherwise they are sent again.
   virtual bool consents_to_shedding(ShardIndex /*shard*/, std::size_t /*requests*/, Instant /*now*/) {
@@ -66,6 +69,7 @@ class Origin {
   Borrowed borrowed;
   WrittenShards written_shards;
   std::shared_ptr<overload::RequestCost> cost;  // Null until it has used a shard that is behind.
+  std::uint64_t writer = 0;       // With NOLOOP, it names the client in the invalidations of its own writes.
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
   bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.

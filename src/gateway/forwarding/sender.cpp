@@ -391,6 +391,8 @@ void Sender::settle(Request& request, std::string_view reply, Instant now) {
   if (command.carrier == Command::Carrier::kWatched) parts_.pool.end_watch(origin);
   origin.pace.note_answer(reply.size(), now);
   origin.remove_request(command);
+  if (command.tracked && reply.starts_with('-')) [[unlikely]]
+    origin.on_tracked_read_failed(command);
   origin.on_answer(command.ticket, command.part, reply);
   parts_.requests.free(request);
 }

@@ -55,6 +55,10 @@ class Server {
     if (settings_.tls_for_clients) loop_.start_handshake_threads();
     loop_.threads().set_count(settings_.io_threads.value_or(0));
     budget_.set_total(std::max(settings_.budget, memory::Budget::kLeastTotal));
+    budget_.add({.name = "tracking",
+                 .held = [this] { return gateway_.clients().caches().bytes(); },
+                 .allow = [this](std::size_t bytes) { gateway_.clients().caches().limit_bytes(bytes); },
+                 .rank = memory::Rank::kCache});
     gateway_.clients().room().draw_on(
         budget_, settings_.tls_for_clients.has_value(), [this] { return gateway_.clients().memory(); },
         [this] { return gateway_.clients().open(); });

@@ -56,7 +56,7 @@ class Clients {
   memory::ClientRoom& room() { return room_; }
   std::size_t counted_bytes() const { return counted_bytes_; }
   static std::size_t memory_of(const Connection& client) {
-    const bool plain = !client.transaction && !client.subscriptions && !client.blocked;
+    const bool plain = !client.transaction && !client.subscriptions && !client.blocked && !client.tracking;
     return client.buffer_bytes() + (plain ? 0 : client.held_bytes());
   }
 

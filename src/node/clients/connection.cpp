@@ -1,5 +1,6 @@
 #include "node/clients/connection.h"
 
+#include "commands/tracking.h"
 #include "node/clients/dispatcher.h"
 #include "os/clock.h"
 
@@ -88,6 +89,10 @@ void Connection::take_back(std::span<const serving::Verdict> verdicts) {
   for (const auto& [size, instead] : verdicts) {
     const std::size_t at = out().size();
     if (!instead) out().append(rest.substr(0, size));
+    // As Tracker::refusing, but the keys are no longer known.
+    if (instead && size != 0 && tracking && tracking->redirect == 0 && !gateway &&
+        protocol == resp::Protocol::kResp3)
+      out().append(commands::encode_invalidation(protocol, {}));
     if (instead && size != 0) dispatcher.write_refusal(*this, *instead);
     if (instead && hub_waits() != nullptr) hub_waits()->resize(at - start, size, out().size() - at);
     rest.remove_prefix(size);

@@ -123,9 +123,14 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
                                                     : now_;
   std::size_t consumed = client.extras_or_null ? std::exchange(client.extras().answered_input, 0) : 0;
   client.position = client.position_after(consumed);
+  if (consumed != 0) [[unlikely]] {
+    note_answered_elsewhere(client);
+    if (client.ending()) return consumed;
+  }
   while (consumed < input.size()) {
     const bool shedding = client.is_being_shed();
-    if (shedding && now_ + overload::time_to_move(consumed) < yield_at) [[unlikely]] {
+    if (shedding && (!client.tracking || client.gateway) &&
+        now_ + overload::time_to_move(consumed) < yield_at) [[unlikely]] {
       if (const std::size_t end = refuse_plain_requests(client, input, consumed);
           std::exchange(consumed, end) != end)
         continue;
@@ -180,6 +185,13 @@ bool Dispatcher::forwards(Connection& client, const Prepared& request, std::stri
   if (!answer) return false;
   defer(client, std::move(answer));
   return true;
+}
+
+// A replica reports no changes, so nothing that its primary has answered may stay in a cache.
+void Dispatcher::note_answered_elsewhere(Connection& client) {
+  if (client.tracking) client.tracking->request_ended(client.in_multi);
+  if (!client.readonly) return;
+  client.tracking ? executor_.tracker().drop_cache(client) : executor_.tracker().note_untracked_read();
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
@@ -282,6 +294,10 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
 void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   Connection& client = offer.client;
   if (verdict.hangs_up) return fail(client, text_of(verdict.reason));
+  if (client.tracking && offer.request.command != nullptr && offer.request.fault == Prepared::Fault::kNone) {
+    executor_.tracker().refusing(client, *offer.request.command, offer.request.args);
+    if (!client.is_open()) return;
+  }
   const std::size_t mark = client.out().size();
   const bool may_write = offer.writes() || client.in_multi || verdict.reason == Reason::kBehindRefusedWrite;
   // A gateway reports those that it passes on.
@@ -342,7 +358,10 @@ void Dispatcher::fail(Connection& client, std::string_view error) {
 
 void Dispatcher::push(Connection& client, std::string_view message) {
   if (client.ending()) return;
-  if (client.unsent() > settings_.subscriber_backlog) {
+  // One that gets an invalidation for each read at most may be amid a large reply.
+  const bool unbounded = client.subscriptions || !client.tracking ||
+                         client.tracking->mode == commands::Tracking::Mode::kBroadcast;
+  if (unbounded && client.unsent() > settings_.subscriber_backlog) {
     ++stats_.clients_closed_for_memory;
     return clients_.drop(client);
   }

@@ -85,6 +85,7 @@ class Dispatcher {
   // `input` starts with the request, which has `size` bytes.
   bool forwards(Connection& client, const commands::Prepared& request, std::string_view input,
                 std::size_t size);
+  void note_answered_elsewhere(Connection& client);
   // False if the request must be offered again.
   bool run(Connection& client, const commands::Prepared& request);
   void execute(const Checks::Offer& offer);

@@ -5,6 +5,7 @@
 
 #include "commands/client_filter.h"
 #include "commands/greeting.h"
+#include "commands/tracking.h"
 #include "node/commands/families.h"
 #include "os/clock.h"
 #include "os/socket.h"
@@ -31,19 +32,24 @@ std::string describe(const Connection& client) {
   if (client.blocked || client.state == Connection::State::kDeferred) flags += 'b';
   if (client.ending()) flags += 'c';
   if (client.readonly) flags += 'r';
+  const Tracking* const tracking = client.tracking.get();
+  if (tracking != nullptr) flags += 't';
+  if (tracking != nullptr && tracking->redirect_broken) flags += 'R';
+  if (tracking != nullptr && tracking->mode == Tracking::Mode::kBroadcast) flags += 'B';
   const Session::SubscriptionCounts subscribed = client.subscription_counts();
   const Connection::Extras* const extras = client.extras_or_null.get();
   return fmt::format(
       "id={} addr={} laddr={} fd={} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} multi={} "
       "watch={} "
       "qbuf={} qbuf-free=0 argv-mem=0 multi-mem=0 obl=0 oll=0 omem={} tot-mem={} events=r cmd={} user={} "
-      "redir=-1 resp={} "
+      "redir={} resp={} "
       "lib-name={} lib-ver={}\n",
       client.id, peer_text(client), local_text(client), client.fd(), client.name,
       seconds_since(client.opened_at), seconds_since(client.active_at), flags.empty() ? "N" : flags,
       subscribed.channels, subscribed.patterns, subscribed.shard_channels, client.queued_commands(),
       client.watched_keys(), client.backlog(), client.unsent(), sizeof client + Clients::memory_of(client),
       client.last_command != nullptr ? client.last_command->name : "NULL", client.user_name(),
+      tracking != nullptr ? static_cast<std::int64_t>(tracking->redirect) : -1,
       static_cast<int>(client.protocol), extras != nullptr ? extras->library_name : "",
       extras != nullptr ? extras->library_version : "");
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "commands/tracker.h"
 #include "node/commands/families.h"
 #include "node/figures.h"
 #include "node/memory.h"
@@ -67,6 +68,7 @@ void clients_section(const Figures& node, Page& page) {
   page.add("gateway_reply_bytes", node.data.sessions().bytes());
   page.add("maxclients", node.clients_limit);
   page.add("blocked_clients", counts.blocked_clients + node.clients_deferred);
+  page.add("tracking_clients", node.executor.tracker().clients());
   page.add("total_blocking_keys", counts.blocking_keys);
   page.add("total_blocking_keys_on_nokey", counts.blocking_keys_on_deletion);
   page.add("watching_clients", counts.watching_clients);
@@ -136,6 +138,9 @@ void stats_section(const Figures& node, Page& page) {
   page.add("pubsub_patterns", counts.patterns);
   page.add("pubsubshard_channels", counts.shard_channels);
   page.add_total("pubsub_messages_dropped", stats.broadcasts_dropped);
+  page.add("tracking_total_keys", node.executor.tracker().table().keys());
+  page.add("tracking_total_items", node.executor.tracker().table().items());
+  page.add("tracking_total_prefixes", node.executor.tracker().prefixes());
   page.add_total("eventloop_cycles", node.loop_turns);
   page.add_total("confirmation_rounds", copy.rounds);
   page.add("confirmation_wait_p50_usec", stats.confirmation_wait.quantile(0.5).count());

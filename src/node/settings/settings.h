@@ -82,6 +82,7 @@ struct Settings {
   os::LogLevel log_level{};
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;
+  std::uint64_t tracking_table_max_keys = 0;
 
   // The sizes that are set to "auto", and so follow this node's share of its machine's memory.
   std::set<std::string_view> automatic;

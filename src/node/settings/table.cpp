@@ -157,6 +157,8 @@ constexpr Setting kSettings[] = {
      "SLOWLOG keeps commands that ran for this many microseconds.", kLive},
     {"slowlog-max-len", Count{&S::slowlog_max_len, 0, 10'000}, "128", "How many commands SLOWLOG keeps.",
      kLive},
+    {"tracking-table-max-keys", Count{&S::tracking_table_max_keys, 0, 1'000'000'000}, "1000000",
+     "How many keys a node tracks for clients' caches, or 0 for as many as its memory allows.", kLive},
 };
 
 std::string canonical(std::string_view name) {

@@ -251,7 +251,7 @@ void Cluster::strike(Duration longest, bool harsh) {
     wrong.state = Shard::State::kDown;
     mistaken.hear(wrong);
     stage_.after(length, [&mistaken, &truth] { mistaken.hear(truth.shard); });
-  } else if (&truth != &other && !other.busy) {
+  } else if (&truth != &other && !other.busy && !truth.shard.slots.empty()) {
     // A shard's first slot holds the replies of commands with no key.
     const bool from_start = restless_ && random.chance(0.7);
     const auto first = from_start ? truth.shard.slots.ranges().front().first

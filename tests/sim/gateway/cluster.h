@@ -36,6 +36,8 @@ class Cluster {
   }
   const SlotSet& slots_of(unsigned shard) const { return shards_[shard].shard.slots; }
   void refuse_writes(unsigned shard, Duration length);
+  // The old primary takes `notice` to find that out.
+  void depose(unsigned shard, Duration notice) { fail_over(shards_[shard], 1us, notice); }
   // Returns once the target serves the slots.
   void move(unsigned from, unsigned to, const SlotSet& slots);
   // What gateways have sent to the shard's primary on their present links arrives only after this long.

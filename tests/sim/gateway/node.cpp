@@ -120,6 +120,7 @@ const commands::Table& Node::table() {
 
 void Node::accept(Wire& wire) {
   Connection& connection = connections_.emplace_back(*this, wire);
+  connection.id = ++last_id_;
   executor_.open(connection);
   wire.user = &connection;
   wire.stall_until(frozen_until);

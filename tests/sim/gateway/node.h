@@ -116,6 +116,7 @@ class Node final : public commands::Host {
   const std::function<void(Node&)> wants_round_;
   commands::Executor executor_;
   std::list<Connection> connections_;
+  std::uint64_t last_id_ = 0;
   std::deque<std::pair<std::uint64_t, commands::Message>> messages_;  // Each waits for that many entries.
   std::map<std::uint64_t, std::string> latest_;  // The text of each publisher's latest message.
   bool overtaken_ = false;                       // The message that it was last given.

@@ -2,6 +2,7 @@
 
 #include "commands/keys/digest.h"
 #include "sim/gateway/application.h"
+#include "sim/gateway/caching_client.h"
 #include "sim/gateway/replacement.h"
 
 namespace quorate::sim::gateways {
@@ -31,6 +32,15 @@ class Scene {
     client.stop();
     return client;
   }
+  CachingClient& track(unsigned gateway, std::vector<std::string> options = {}) {
+    CachingClient& client = caching_clients_.emplace_back(gateways_[gateway].accept());
+    options.insert(options.begin(), {"CLIENT", "TRACKING", "ON"});
+    client.send({"HELLO", "3"});
+    if (call(client, std::move(options)).is_error())
+      throw Violation{"a client got an error", client.last_reply.text};
+    return client;
+  }
+  gateway::Caches& caches(unsigned gateway) { return gateways_[gateway].core.clients().caches(); }
   void stall(unsigned gateway, Duration time) { gateways_[gateway].stall_until(stage.now() + time); }
   gateway::Forwarder& forwarder(unsigned gateway) { return gateways_[gateway].core.forwarder(); }
   void replace_first_gateway() { replacement_.emplace(stage, gateways_[0], gateways_[1]); }
@@ -45,6 +55,20 @@ class Scene {
   }
   const resp::Reply& call(Application& client, std::vector<std::string> command) {
     return await(client.send(std::move(command)));
+  }
+  const resp::Reply& call(CachingClient& client, std::vector<std::string> command) {
+    client.send(std::move(command));
+    for (const Instant limit = stage.now() + 60s; client.waiting(); pass(200us)) {
+      if (stage.now() > limit) throw Violation{"a request was never answered"};
+    }
+    return client.last_reply;
+  }
+  void check_caches() {
+    for (const CachingClient& client : caching_clients_) {
+      for (const auto& [key, value] : client.values) {
+        if (cluster.read({"GET", key}).text != value) stage.violate("a cache has stayed stale", key);
+      }
+    }
   }
   std::string key_in(const SlotSet& slots) {
     std::string key;
@@ -66,6 +90,7 @@ class Scene {
   std::deque<GatewayProcess> gateways_;
   std::optional<Replacement> replacement_;
   std::deque<Application> applications_;
+  std::deque<CachingClient> caching_clients_;
 };
 
 // The script reaches a shard that has just given slots away, of which the gateway may not have heard.
@@ -295,16 +320,77 @@ void client_moves_to_another_forwarder(Scene& scene) {
     scene.stage.violate("a write in doubt ran after a later one", later);
 }
 
-}  // namespace
+void caches_hear_only_what_they_need(Scene& scene) {
+  CachingClient &plain = scene.track(0), &writer = scene.track(0, {"NOLOOP"}),
+                &opted = scene.track(0, {"OPTIN"});
+  CachingClient &listener = scene.track(0, {"BCAST", "NOLOOP", "PREFIX", "a"}),
+                &far = scene.track(1, {"NOLOOP"});
+  for (CachingClient* client : {&plain, &writer, &opted, &far}) scene.call(*client, {"MGET", "a", "b"});
+  opted.send({"CLIENT", "CACHING", "YES"});
+  opted.send({"MULTI"});
+  opted.send({"STRLEN", "c"});
+  scene.call(opted, {"EXEC"});
+  for (const auto& [client, key] : {std::pair(&writer, "a"), {&writer, "b"}, {&listener, "a"}, {&far, "c"}}) {
+    scene.call(*client, {"INCR", key});
+    scene.pass(200ms);
+  }
+  const std::string heard =
+      fmt::format("{}| {}| {}| {}| {}", plain.heard, writer.heard, opted.heard, listener.heard, far.heard);
+  if (heard != "a b | a | c | a | a b ") scene.stage.violate("caches got the wrong invalidations", heard);
+}
 
-Result run_scenarios(std::uint64_t seed, Detail detail) {
+void caches_end_up_right_after_faults(Scene& scene) {
+  Stage& stage = scene.stage;
+  const std::vector<std::vector<std::string>> modes{{}, {"NOLOOP"}, {"BCAST"}, {"BCAST", "NOLOOP"}};
+  std::vector<CachingClient*> clients;
+  std::vector<std::string> keys;
+  while (clients.size() < 4) clients.push_back(&scene.track(stage.random.below(2), stage.pick(modes)));
+  while (keys.size() < 8) keys.push_back(scene.key_in(SlotSet::all()));
+  if (stage.random.chance(0.3)) scene.caches(0).limit_bytes(stage.random.below(500));
+  if (stage.random.chance(0.2))
+    scene.cluster.for_each_node(
+        [&](Node& node) { node.sheds_until = stage.now() + 1s, node.share_shed = 0.3; });
+  for (int step = 0; step < 80; ++step) {
+    if (stage.random.chance(0.03)) scene.cluster.strike(3s, true);
+    if (step == 60 && stage.random.chance(0.3)) scene.replace_first_gateway();
+    CachingClient& client = *stage.pick(clients);
+    const std::string key = stage.pick(keys);
+    if (!client.values.contains(key)) client.send({"GET", key});
+    if (stage.random.chance(0.3)) client.send({"INCR", key});
+    scene.pass(stage.any_scale(10us, 100ms));
+  }
+  for (CachingClient* client : clients) scene.call(*client, {"PING"});
+  scene.pass(4s);
+  scene.check_caches();
+}
+
+void deposed_primary_tells_caches_nothing(Scene& scene) {
+  const std::string key = scene.key_in(scene.cluster.slots_of(0));
+  scene.call(scene.track(0), {"GET", key});
+  scene.cluster.depose(0, 1h);
+  scene.pass(300ms);
+  scene.call(scene.connect(1), {"INCR", key});
+  scene.pass(3s);
+  scene.check_caches();
+}
+
+// With NOLOOP, it has read the key again by the time that its write runs.
+void own_write_in_doubt_reaches_a_cache(Scene& scene) {
+  const std::string key = scene.key_in(scene.cluster.slots_of(0));
+  CachingClient& client = scene.track(0, {"NOLOOP"});
+  scene.call(client, {"GET", key});
+  const Instant arrives_at = scene.stage.now() + 8s;
+  scene.cluster.delay_requests(0, 8s);
+  scene.cluster.refuse_writes(0, 7999ms);
+  scene.call(client, {"INCR", key});
+  scene.call(client, {"GET", key});
+  scene.stage.run_to(arrives_at + 500ms);
+  scene.check_caches();
+}
+
+Result run_each(std::initializer_list<void (*)(Scene&)> scenarios, std::uint64_t seed, Detail detail) {
   Result result;
-  for (const auto scenario :
-       {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
-        consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
-        function_reaches_a_new_shard, write_in_doubt_arrives_late<false>, write_in_doubt_arrives_late<true>,
-        wait_covers_writes_at_the_old_gateway, publisher_keeps_its_turns_at_the_new_gateway,
-        client_moves_to_another_forwarder, pipeline_meets_a_full_shard}) {
+  for (const auto scenario : scenarios) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);
@@ -318,6 +404,24 @@ Result run_scenarios(std::uint64_t seed, Detail detail) {
     result.fingerprint += stage.fingerprint();
   }
   return result;
+}
+
+}  // namespace
+
+Result run_scenarios(std::uint64_t seed, Detail detail) {
+  return run_each(
+      {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
+       consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
+       function_reaches_a_new_shard, write_in_doubt_arrives_late<false>, write_in_doubt_arrives_late<true>,
+       wait_covers_writes_at_the_old_gateway, publisher_keeps_its_turns_at_the_new_gateway,
+       client_moves_to_another_forwarder, pipeline_meets_a_full_shard},
+      seed, detail);
+}
+
+Result run_caching_scenarios(std::uint64_t seed, Detail detail) {
+  return run_each({caches_hear_only_what_they_need, caches_end_up_right_after_faults,
+                   deposed_primary_tells_caches_nothing, own_write_in_doubt_reaches_a_cache},
+                  seed, detail);
 }
 
 }  // namespace quorate::sim::gateways

@@ -8,8 +8,8 @@ namespace {
 
 Result run_seed(std::uint64_t seed, Detail detail) {
   Result result = run_trial(seed, detail);
-  for (const auto run : {run_scenarios, run_flood}) {
-    if (result.violation || (run == run_flood && seed % 4 != 0)) break;
+  for (const auto run : {run_scenarios, run_flood, run_caching_scenarios}) {
+    if (result.violation || (run != run_scenarios && seed % 4 != 0)) break;
     const Result more = run(seed, detail);
     result = {more.violation, result.fingerprint + more.fingerprint, result.operations + more.operations};
   }
@@ -40,7 +40,10 @@ TEST(Gateways, ReplayExactly) { expect_exact_replay(run_seed); }
 class GatewayRule : public ::testing::TestWithParam<std::string> {};
 
 TEST_P(GatewayRule, IsCaughtWhenBroken) {
-  expect_caught(GetParam().starts_with("shed_") ? run_flood : run_seed, GetParam(), 2000);
+  const auto run = GetParam().starts_with("shed_")       ? run_flood
+                   : GetParam().starts_with("tracking_") ? run_caching_scenarios
+                                                         : run_seed;
+  expect_caught(run, GetParam(), 2000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Safety, GatewayRule, ::testing::ValuesIn(switch_names()),

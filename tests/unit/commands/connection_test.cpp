@@ -16,7 +16,7 @@ TEST_F(CommandTest, NamesMatchInAnyCase) {
 
 TEST_F(CommandTest, HelloSwitchesTheProtocolAndResetSwitchesItBack) {
   EXPECT_EQ(run("hello 4"), "-NOPROTO unsupported protocol version");
-  EXPECT_THAT(run("hello 3 setname me"), StartsWith(R"({"server": "quorate")"));
+  EXPECT_THAT(run("hello 3 setname me"), StartsWith(R"({"server": "redis")"));
   EXPECT_THAT(run("hello"), HasSubstr(R"("proto": 3)"));
   EXPECT_EQ(run("reset"), "RESET");
   EXPECT_THAT(run("hello"), HasSubstr(R"("proto", 2)"));
