@@ -51,6 +51,8 @@ std::string describe(const Damage& damage) {
   if (damage.flap > 0ms) what += fmt::format(", for every other {} ms,", to_millis(damage.flap));
   if (damage.bytes_per_second > 0) return fmt::format("allow {} bytes a second", damage.bytes_per_second);
   if (damage.loss == 1) return fmt::format("drop all {}", what);
+  if (damage.loss == 0 && damage.duplication == 0 && damage.jitter == 0ms)
+    return fmt::format("delay {} by {} ms", what, to_millis(damage.delay));
   return fmt::format("lose {:.0f}% of {}, repeat {:.0f}%, and delay them {}-{} ms", damage.loss * 100, what,
                      damage.duplication * 100, to_millis(damage.delay),
                      to_millis(damage.delay + damage.jitter));
@@ -58,11 +60,14 @@ std::string describe(const Damage& damage) {
 
 }  // namespace
 
-Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
+Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline, const Fleet* first_region)
     : timeline_(timeline), random_(seed) {
   tools::LocalPlan& plan = options.plan;
-  if (options.network) {
-    network_ = std::make_unique<Network>(plan.nodes(), random_());
+  if (first_region != nullptr) {
+    network_ = first_region->network_;
+    first_host_ = first_region->all().size();
+  } else if (options.network) {
+    network_ = std::make_shared<Network>(plan.nodes() * (options.second_region ? 2 : 1), random_());
     add_secrets(plan);
   } else {
     plan.port = ports_.emplace(plan.nodes() + 1).first();
@@ -73,7 +78,7 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
     if (options.disks) disks_.push_back(std::make_unique<TestDisk>(node(index).dir, outside));
     if (options.clocks) machines_.push_back(rig_machine(node(index)));
     if (!network_) continue;
-    node(index).address.host = Network::address(index);
+    node(index).address.host = Network::address(first_host_ + index);
     node(index).settings = {"bind=" + node(index).address.host};
   }
   for (const std::size_t index : all()) launch(index);
@@ -93,6 +98,21 @@ Fleet::~Fleet() {
   for (const auto& disk : disks_) disk->drive().set_flush_time(0ms);
   cluster_->down();
   for (const std::size_t index : all()) remove_rings(node(index));
+}
+
+std::unique_ptr<Fleet> Fleet::make_second_region() {
+  FleetOptions options{.plan = plan(), .gateway = gateway_.has_value()};
+  options.plan.dir /= "second-region";
+  options.plan.port += plan().nodes() + 1;
+  if (plan().shards > 1) --options.plan.shards, options.plan.spares += plan().replicas + 1;
+  return std::unique_ptr<Fleet>(new Fleet(options, random_(), timeline_, this));
+}
+
+pid_t Fleet::start_tool(std::vector<std::string> arguments, const fs::path& log) const {
+  arguments.insert(arguments.begin(), plan().program);
+  pid_t tool = 0;
+  network_->on_host(first_host_, [&] { tool = tools::spawn(arguments, log, true); });
+  return tool;
 }
 
 std::vector<Address> Fleet::addresses() const {
@@ -117,7 +137,7 @@ Nodes Fleet::rack_of(std::size_t index) const {
 
 void Fleet::launch(std::size_t index) {
   const auto start = [&] { cluster_->start(node(index)); };
-  network_ ? network_->on_host(index, start) : start();
+  network_ ? network_->on_host(first_host_ + index, start) : start();
 }
 
 void Fleet::send(const Nodes& nodes, int signal) {
@@ -251,6 +271,16 @@ void Fleet::cut(const Nodes& victims, const Nodes& others, bool datagrams_only) 
   network_->add({others, victims, datagrams_only, 1});
   network_damaged_ = true;
   touch(victims);
+}
+
+void Fleet::damage_between_regions(Damage damage) {
+  timeline_.note("{} between the regions", describe(damage));
+  damage.from = all();
+  damage.to = first_nodes(2 * all().size()) - all();
+  network_->add(damage);
+  std::swap(damage.from, damage.to);
+  network_->add(damage);
+  network_damaged_ = true;
 }
 
 void Fleet::repair_network() {

@@ -21,6 +21,7 @@ struct FleetOptions {
   bool clocks = false;   // Needed for step_clocks().
   bool disks = false;    // Each node gets a disk of its own. Needed for cut_power() and the disks' faults.
   bool gateway = false;  // One runs on the clients' host.
+  bool second_region = false;  // The network has as many hosts again, for make_second_region().
 };
 
 enum class Folder { kSame, kOlder, kCorrupt, kEmpty };
@@ -28,8 +29,15 @@ enum class Folder { kSame, kOlder, kCorrupt, kEmpty };
 class Fleet {
  public:
   // Returns once the cluster serves.
-  Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline);
+  Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
+      : Fleet(std::move(options), seed, timeline, nullptr) {}
   ~Fleet();
+
+  // Another cluster of as many nodes on this network, with one shard fewer if there are several. It takes
+  // faults of processes only.
+  std::unique_ptr<Fleet> make_second_region();
+  // Starts the nodes' program with these arguments on one of the hosts, which needs a network.
+  pid_t start_tool(std::vector<std::string> arguments, const std::filesystem::path& log) const;
 
   const client::Access& access() const { return cluster_->access(); }
   const tools::LocalPlan& plan() const { return cluster_->plan(); }
@@ -57,6 +65,7 @@ class Fleet {
   }
   void cut(const Nodes& victims, const Nodes& others, bool datagrams_only = false);  // Both ways.
   void isolate(const Nodes& nodes) { cut(nodes, all() - nodes); }
+  void damage_between_regions(Damage damage);  // Both ways, whatever hosts it names.
   void repair_network();
 
   // Kills the nodes, and drops what they had not synced. A reboot also empties shared memory.
@@ -81,6 +90,8 @@ class Fleet {
   void touch(const Nodes& nodes) { touched_ = touched_ | nodes; }
 
  private:
+  Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline, const Fleet* first_region);
+
   tools::LocalNode& node(std::size_t index) const { return cluster_->nodes().at(index); }
   void launch(std::size_t index);
   void send(const Nodes& nodes, int signal);
@@ -92,7 +103,8 @@ class Fleet {
   Timeline& timeline_;
   Random random_;
   std::optional<tools::PortReservation> ports_;
-  std::unique_ptr<Network> network_;
+  std::shared_ptr<Network> network_;
+  std::size_t first_host_ = 0;
   std::vector<std::unique_ptr<TestDisk>> disks_;
   std::unique_ptr<tools::LocalCluster> cluster_;
   std::optional<Address> gateway_address_;

@@ -7,7 +7,7 @@ namespace quorate::drill {
 
 struct Scenario {
   // kDisks has power cuts too.
-  enum Needs { kProcesses = 0, kNetwork = 1, kClocks = 2, kDisks = 4, kRoot = kNetwork | kDisks };
+  enum Needs { kProcesses = 0, kNetwork = 1, kClocks = 2, kDisks = 4, kSecondRegion = 8, kRoot = kNetwork | kDisks };
 
   const char* name;
   const char* summary;
@@ -28,6 +28,7 @@ Scenarios machine_scenarios();
 Scenarios sick_scenarios();
 Scenarios planned_scenarios();
 Scenarios disaster_scenarios();
+Scenarios region_scenarios();
 
 // Draws its faults from the seed. What it needs depends on the faults that it may draw.
 Scenario random_scenario(const std::vector<std::string>& faults);

@@ -23,7 +23,7 @@ bool refuses(const Reply& reply) {
   if (!reply.is_error()) return false;
   const resp::Reason reason = resp::reason_of(reply.text);
   return worth_retrying(reason) || remedy_for(reason) == resp::Remedy::kRoom ||
-         reason == resp::Reason::kNoSeat;
+         reason == resp::Reason::kNoSeat || is_kind_of(reason, resp::Reason::kStandbyWrite);
 }
 
 // The reply in the model's notation. Hashes and sets may come in any order.
