@@ -104,3 +104,13 @@ def test_wait_does_not_ask_a_shard_again_about_writes_that_it_has_confirmed(make
         assert client.pipeline([("SET", lost, 1), ("WAITAOF", 1, 0, 0)]) == ["OK", [1, 0]]
         cluster.primary(0).kill()
         assert client.pipeline([("SET", kept, 1), ("WAITAOF", 1, 0, 0)]) == ["OK", [1, 0]]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_waitstandby_ends_at_its_own_timeout_while_a_shard_is_down(make_cluster, fault):
+    """The gateway would hold any other request for longer than the client waits."""
+    cluster = make_cluster(shards=1, replicas=0)
+    with cluster.add_gateway(hold_time=60).connect(50) as client:
+        assert client.pipeline([("SET", "a", 1), ("WAIT", 0, 0)]) == ["OK", 0]
+        getattr(cluster.nodes[0], fault)()
+        assert [client.call("WAITSTANDBY", 50) for _ in range(3)] == [0, 0, 0]

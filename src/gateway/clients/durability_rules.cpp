@@ -84,7 +84,7 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
         *requests.emplace_back(valid ? &call.request(call.args.first(call.size() - 1)) : &call.request());
     if (valid)
       request.timeout = {client.confirming->deadline, static_cast<std::uint32_t>(request.arguments.size()),
-                         true};
+                         true, awaited_by(call) == WrittenShards::kAtStandby};
     request.argument_count = call.size();
     request.kind = Command::Kind::kScriptedRead;
     request.carrier = Command::Carrier::kBlocking;
@@ -109,7 +109,8 @@ void wait(Call& call) {
   Client& client = call.client;
   const ShardMap& map = call.parts.map;
   const WrittenShards& written = client.written_shards;
-  if (awaited_by(call) == WrittenShards::kAtStandby && !written.any() && !written.doubted() &&
+  const bool for_standby = awaited_by(call) == WrittenShards::kAtStandby;
+  if (for_standby && !written.any() && !written.doubted() &&
       !client.doubted)
     return call.fail(text_of(resp::Reason::kNothingWritten));
   if (!client.confirming)
@@ -120,12 +121,15 @@ void wait(Call& call) {
 
   std::vector<ShardIndex> shards = client.written_shards.list(map, awaited_by(call), wanted_by(call).back());
   if (shards.empty()) shards.push_back(map.home());
-  const bool placed = std::ranges::none_of(
-      shards, [&](ShardIndex shard) { return shard == kNoShard || map.slots_of(shard).empty(); });
+  // Only a slot's next owner can say whether the standby has a write that left with the slot.
+  const bool placed = std::ranges::none_of(shards, [&](ShardIndex shard) {
+    return shard == kNoShard || map.slots_of(shard).empty() || (for_standby && map.has_slots_in_transit(shard));
+  });
+  if (for_standby) client.map_awaited_until = std::min(client.map_awaited_until, client.confirming->deadline);
   if (!call.await_map(placed)) return;
   if (placed) return ask(call, std::move(shards));
   client.confirming.reset();
-  call.fail(kNoOwner);
+  for_standby ? call.reply.integer(0) : call.fail(kNoOwner);
 }
 
 constexpr Rule kDurabilityRules[] = {{"wait", wait, Rule::kAfterOthers},

@@ -120,10 +120,14 @@ void ShardMap::derive() {
   if (owners_ != last_owners_) note_moves();
 
   owned_.assign(shards_.size(), {});
+  in_transit_from_.assign(shards_.size(), false);
   for (unsigned first = 0, last = 0; first < kSlotCount; first = ++last) {
     const ShardIndex owner = owners_[first];
     while (last + 1 < kSlotCount && owners_[last + 1] == owner) ++last;
     if (owner != kNoShard) owned_[owner] = owned_[owner] | SlotSet(first, last);
+    for (unsigned slot = first; owner == kNoShard && slot <= last; ++slot) {
+      if (last_owners_[slot] != kNoShard) in_transit_from_[last_owners_[slot]] = true;
+    }
   }
   active_.clear();
   for (ShardIndex index = 0; index < shards_.size(); ++index) {

@@ -85,6 +85,8 @@ class ShardMap {
   const std::vector<Move>& moves() const { return moves_; }
   // Every slot that it had is known to be another's.
   bool retired(ShardIndex index) const;
+  // Some slots have left it, and their next owner is not known yet.
+  bool has_slots_in_transit(ShardIndex index) const { return in_transit_from_[index]; }
   // The shard for commands that any can run. It changes only when it fails.
   ShardIndex home() const { return home_; }
   void move_home(ShardIndex index) {
@@ -109,6 +111,7 @@ class ShardMap {
   std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
   std::vector<ShardIndex> last_owners_ = owners_;  // A slot that moves may have no owner for a moment.
   std::vector<SlotSet> owned_;                     // By shard.
+  std::vector<bool> in_transit_from_;  // By shard.
   std::vector<Move> moves_;
   std::vector<ShardIndex> active_;
   ShardIndex home_ = kNoShard;

@@ -44,6 +44,7 @@ struct CommandTraits {
     Instant at = kNever;
     std::uint32_t offset = 0;  // Where its argument goes in `arguments`, or 0 if there is none.
     bool in_millis = false;
+    bool is_firm = false;  // It also ends any wait for a shard in trouble. Only a read may have that.
   };
 
   std::uint64_t ticket = 0;
@@ -84,6 +85,7 @@ struct Command : CommandTraits {
   // Whether it takes effect in order with its client's other commands for the slot.
   bool is_ordered() const { return pinned_shard == kNoShard; }
   bool blocks() const { return carrier == Carrier::kBlocking; }
+  bool has_expired(Instant now) const { return timeout.is_firm && now >= timeout.at; }
   // Whether GATEWAY PLACE goes first. Its reply also shows that the node has read the command.
   bool keeps_place() const { return blocks() && slot != kNoSlot; }
   std::size_t size() const { return preamble.size() + arguments.size(); }

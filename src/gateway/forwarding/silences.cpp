@@ -25,6 +25,7 @@ void Silences::check(DataLink& link, Instant now) {
   if (uploading || dialler_.is_busy(link.node())) link.served_at = now;
   const Duration silence = now - std::max({link.busy_since, link.heard_at(), link.served_at});
   if (blocking && first.origin->ending.unblocked && silence > kLastChance) return pool_.end_wait(link);
+  if (blocking && first.command().has_expired(now - kGraceAfterFirmTimeout)) return pool_.end_wait(link);
   const Duration allowed = options_.hold_time + (blocking ? options_.longest_block : 0s);
   const bool endless = blocking && first.command().timeout.offset == 0;
   const bool sick = map_[link.shard].state != Shard::State::kServing;

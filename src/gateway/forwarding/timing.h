@@ -12,6 +12,8 @@ inline constexpr Duration kProbeEvery = 100ms;
 inline constexpr Duration kPatienceAfterEndOfInput = 250ms;
 // After that, a healthy node still has this long to greet a link, or to answer what need not block.
 inline constexpr Duration kLastChance = 1s;
+// A node has this long to answer at a firm timeout, so that its link can be used again.
+inline constexpr Duration kGraceAfterFirmTimeout = 50ms;
 // A link that owes a reply and is silent makes the gateway fetch the map. It is closed after the hold time,
 // or much sooner if the shard is said not to be serving.
 inline constexpr Duration kSuspiciousSilence = 200ms;
