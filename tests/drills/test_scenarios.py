@@ -57,7 +57,7 @@ def test_help_lists_the_scenarios():
     assert len(AILMENTS) >= 12 and "mtu-hole" in AILMENTS
 
 
-@pytest.mark.parametrize("scenario", [name for name in SCENARIOS if not name.startswith("sick-")])
+@pytest.mark.parametrize("scenario", [name for name in SCENARIOS if not name.startswith(("sick-", "region-"))])
 def test_promises_hold(scenario, tmp_path):
     if SCENARIOS[scenario] == "*" and not has_test_hosts():
         pytest.skip("needs root, for network namespaces, FUSE and loop devices")
@@ -69,6 +69,30 @@ def test_promises_hold(scenario, tmp_path):
     assert "left out" not in result.stdout
     answered, fenced = re.search(r"Checked (\d+) answered requests \((\d+) with", result.stdout).groups()
     assert int(answered) > int(fenced) > 100
+
+
+def drill_regions(scenario, folder, *more, **options):
+    """The usual load is light, since the fare holds are what these drills check."""
+    if not has_test_hosts():
+        pytest.skip("needs root, for network namespaces")
+    shape = ["--shards", 2, "--keys", 1000, "--rate", 100, "--clients", 1, "--workload", "register"]
+    result = drill(scenario, "--seed", 1, "--dir", folder, *shape, *more, **options)
+    print(result.stdout, result.stderr)
+    return result
+
+
+def test_confirmed_holds_outlive_their_region(tmp_path):
+    result = drill_regions("region-loss", tmp_path)
+    assert result.returncode == 0
+    confirmed, given_up = re.findall(r"confirmed (\d+), .* gave up (\d+)", result.stdout)[-1]
+    assert int(confirmed) >= 24 and int(given_up) >= 24  # The drill waits for one of each rider's.
+
+
+def test_a_source_that_confirms_without_its_standby_is_caught(tmp_path):
+    broken = {"program": QUORATE + "_broken", "env": {"BROKEN_RULES": "B4_no_receipt"}}
+    result = drill_regions("region-loss", tmp_path, **broken)
+    assert result.returncode == 1
+    assert "BROKEN (confirmed writes)" in result.stdout and "BROKEN (old source)" in result.stdout
 
 
 @pytest.mark.parametrize("part", range(4))

@@ -1,5 +1,6 @@
 // WAITSTANDBY, and the requests on which quorate standby, quorate promote and the other side's nodes rely.
 #include "base/numbers.h"
+#include "base/testing.h"
 #include "commands/arguments.h"
 #include "commands/parts.h"
 #include "node/commands/families.h"
@@ -35,7 +36,7 @@ void waitstandby(Call& call) {
                 client.written.doubted |= std::exchange(client.doubted, false);
                 const std::optional<bool> confirmed = keeper.confirms(client.written);
                 if (!confirmed && now < deadline) return deadline;
-                client.written.confirmed = confirmed.value_or(false);
+                client.written.confirmed = confirmed.value_or(QUORATE_BROKEN("B4_no_receipt"));
                 reply.integer(client.written.confirmed ? 1 : 0);
                 return std::nullopt;
               });
