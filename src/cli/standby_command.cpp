@@ -4,14 +4,18 @@
 #include "cli/target.h"
 #include "tools/standby/attach.h"
 #include "tools/standby/promote.h"
+#include "tools/standby/unpair.h"
 
 namespace quorate::cli {
 namespace {
 
 struct PairArguments {
   void declare(Arguments& arguments) {
-    target.declare(arguments);
+    declare_own_side(arguments);
     declare_access(arguments, source, "--source-");
+  }
+  void declare_own_side(Arguments& arguments) {
+    target.declare(arguments);
     arguments.flag("--yes", yes, "Go ahead without being asked");
   }
   // What is not given for the source is the same as for the standby.
@@ -70,8 +74,20 @@ Action define_promote(Arguments& arguments) {
   };
 }
 
+Action define_unpair(Arguments& arguments) {
+  auto options = std::make_shared<PairArguments>();
+  options->declare_own_side(arguments);
+  arguments.footer("The standby need not answer. It keeps its data, and stays a standby until it is promoted.");
+  return [options] {
+    standby::Region own = options->open();
+    standby::unpair(own, options->asker());
+    return 0;
+  };
+}
+
 const Subcommand kStandby("standby", "Make a cluster follow another", define_standby);
 const Subcommand kPromote("promote", "Make a standby the source", define_promote);
+const Subcommand kUnpair("unpair", "Make a source forget its standby", define_unpair);
 
 }  // namespace
 }  // namespace quorate::cli

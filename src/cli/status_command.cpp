@@ -33,6 +33,7 @@ tools::Json pair_status(const Target& target) {
     if (target.connect(1s).call({"QUORATE", "STANDBY", "CONTACT"}).integer != 1) return nullptr;
     const standby::Survey survey =
         standby::Region({client::parse_address(target.address)}, target.load_access()).survey(0s);
+    if (survey.all(&standby::Pairing::peer_retired)) return nullptr;
     return {{"role", survey.all(&standby::Pairing::is_source)    ? "source"
                      : survey.all(&standby::Pairing::is_standby) ? "standby"
                                                                  : "stopped"},

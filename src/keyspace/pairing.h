@@ -41,9 +41,10 @@ struct Pairing {
   std::uint64_t peer_token = 0;  // Roughly the highest fencing token of its peer.
   bool halted = false;  // A standby's. Its source has been recovered, and may lack some of its writes (B9).
   feed::Lineage accepted;  // An operator has set its data aside, so a copy from this lineage may replace it.
+  bool peer_retired = false;  // By quorate unpair. Any other step undoes that.
 
   QUORATE_FIELDS(peer, role, data, promised, generation, handed, handed_at, lift, peer_token, halted,
-                 accepted)
+                 accepted, peer_retired)
   friend bool operator==(const Pairing&, const Pairing&) = default;
 };
 

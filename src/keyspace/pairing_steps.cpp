@@ -55,6 +55,9 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
     if (!scene.is_empty) return "A new standby must be empty";
     follow(slot, step.generation, Data::kPartial);
   }
+  if (step.kind == Kind::kRetire && (!slot.is_source() || slot.promised > step.generation))
+    return "A promotion has begun meanwhile";
+  slot.peer_retired = step.kind == Kind::kRetire;
   if (!is_paired) slot.handed = {};
   slot.peer = step.peer;
   slot.peer_token = std::max(slot.peer_token, step.peer_token);
@@ -110,7 +113,8 @@ Pairing paired_again(const Pairing& usual, bool is_empty) {
           .promised = usual.promised,
           .generation = usual.generation,
           .lift = usual.promised.value,
-          .halted = usual.is_standby() && !is_empty};
+          .halted = usual.is_standby() && !is_empty,
+ .peer_retired = usual.peer_retired};
 }
 
 Generation generation_for(Side own, Side peer, std::uint64_t least) {

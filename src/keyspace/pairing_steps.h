@@ -34,6 +34,7 @@ struct Step {
     kSeize,   // As kTake, but the peer may have other writes.
     kTurn,    // Stopped slots become the peer's standby, and are copied again.
     kResume,  // Halted slots are copied again.
+    kRetire,  // A source stops counting on its standby.
   };
 
   Kind kind = Kind::kStop;
@@ -43,7 +44,7 @@ struct Step {
   feed::Lineage peer_lineage;  // For kTurn and kResume.
 
   QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage)
-  bool valid() const { return kind <= Kind::kResume && peer && peer != own; }
+  bool valid() const { return kind <= Kind::kRetire && peer && peer != own; }
 };
 
 // A primary's answer to a step or a question. It speaks only for `slots`.

@@ -63,6 +63,8 @@ std::string_view deed_of(standby::Step::Kind kind) {
       return "made this former source a standby";
     case kResume:
       return "let this standby follow its recovered source";
+    case kRetire:
+      return "unpaired this cluster from its standby";
   }
   return {};
 }

@@ -85,7 +85,7 @@ void PairKeeper::follow_view() {
   unchanged_since_ = parts_.replica.end().offset;
   standing_by_ = pairings_.where(std::mem_fn(&Pairing::is_standby), slots_);
   Side peer;
-  for (const auto& row : pairings_.of(slots_)) peer = std::max(peer, row.value.peer);
+  for (const auto& row : pairings_.of(slots_)) peer = std::max(peer, row.value.peer_retired ? Side() : row.value.peer);
   if (tenure_ != view->tenure || peer_ != peer) {
     tenure_ = view->tenure, peer_ = peer;
     led_since_ = os::now();

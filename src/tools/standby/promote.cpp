@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/testing.h"
 #include "os/clock.h"
 
 namespace quorate::standby {
@@ -45,7 +46,7 @@ class PlannedPromotion {
       if (own_.any(&Pairing::halted))
         throw client::Error("it was recovered, so each cluster may have writes that the other lacks");
       theirs_ = other_.survey(patience);
-      if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side; }))
+      if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side && !slot.peer_retired; }))
         throw client::Error(fmt::format("{} is not paired with this cluster", other_.address().text()));
       const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
                             !theirs_.any(&Pairing::is_source);
@@ -65,7 +66,7 @@ class PlannedPromotion {
       theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_});
     } while (theirs_.token >= generation_.value);
     for (const Instant deadline = os::now() + Region::kPatience;
-         !lacking(own_, theirs_, theirs_.drained).empty(); std::this_thread::sleep_for(kSurveyAgainAfter)) {
+         !lacking(own_, theirs_, theirs_.drained).empty() && !QUORATE_BROKEN("B7_drained"); std::this_thread::sleep_for(kSurveyAgainAfter)) {
       if (os::now() > deadline) throw client::Error("the last changes have not arrived");
       // A slot that was stopped may have begun to follow since.
       if (!own_.all(&Pairing::is_standby)) own_ = target_.survey();

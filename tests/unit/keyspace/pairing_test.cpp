@@ -33,6 +33,14 @@ TEST_F(PairingSteps, PartOfAFirstCopyIsNeverPromoted) {
   EXPECT_FALSE(is_promoted(Step::Kind::kSeize, 100));
 }
 
+TEST_F(PairingSteps, APromotionOutranksARetirement) {
+  EXPECT_FALSE(takes(Step::Kind::kRetire, 100));
+  ASSERT_TRUE(is_promoted(Step::Kind::kTake, 100) && takes(Step::Kind::kRetire, 100));
+  EXPECT_TRUE(paired_again(slot, true).peer_retired);
+  ASSERT_TRUE(is_promoted(Step::Kind::kTake, 200));
+  EXPECT_FALSE(takes(Step::Kind::kRetire, 100) || slot.peer_retired);
+}
+
 TEST_F(PairingSteps, AHaltedSlotIsPromotedOnlyByForce) {
   slot.halted = true;
   EXPECT_FALSE(is_promoted(Step::Kind::kTake, 100));
