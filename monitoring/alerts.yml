@@ -130,6 +130,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing traffic on its bus port"
 
+      - alert: QuorateStandbyBehind
+        expr: max by (job) (quorate_standby_lag_seconds > 2 or quorate_problem{kind="standby"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} has a standby, or is one, that is over 2 s behind or does not follow"
+
   # Scrape gateways in a job whose name does not start with "quorate", so that they do not pass for nodes.
   - name: quorate-gateway
     rules:

@@ -227,6 +227,7 @@ CASES = {
         {'peer_rejections_total{kind="link"}': "0+1x60"},
         {'peer_rejections_total{kind="link"}': "0+999x60"},
     ),
+    "StandbyBehind": ({"standby_lag_seconds": "0.1x60"}, {"standby_lag_seconds": "3x60"}),
     "GatewayFailing": (
         {'gateway_requests_failed_total{outcome="refused"}': "5x60"},
         {'gateway_requests_failed_total{outcome="in-doubt"}': "0x57 1x3"},
