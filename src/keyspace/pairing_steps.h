@@ -61,9 +61,10 @@ struct Report {
   std::vector<Address> peer_nodes;
   std::string trouble;
   feed::Lineage lineage;
+  std::vector<Address> own_nodes;  // By which to reach this cluster. Only the primary of slot 0 lists them.
 
   QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble,
-                 lineage)
+                 lineage, own_nodes)
 };
 
 // The standby has committed these slots' changes up to the cursor (B4).

@@ -1,5 +1,7 @@
 #include "node/standby/pair_keeper.h"
 
+#include <algorithm>
+
 #include "commands/parts.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
@@ -22,6 +24,18 @@ std::string_view name_of(Pairing::Role role) {
 }
 
 bool is_stopped(const Pairing& slot) { return slot.role == Pairing::Role::kStopped; }
+
+// Ids are random, so these are spread over the cluster, and one node's coming or going changes one at most.
+std::vector<Address> contacts_in(const cluster::Routing& routing) {
+  constexpr std::size_t kMostContacts = 24;
+  std::vector<const cluster::Routing::Node*> nodes;
+  for (const cluster::Routing::Node& node : routing.nodes) nodes.push_back(&node);
+  std::ranges::sort(nodes, {}, [](const auto* node) { return std::pair(node->failed, node->id); });
+  nodes.resize(std::min(nodes.size(), kMostContacts));
+  std::vector<Address> addresses;
+  for (const cluster::Routing::Node* const node : nodes) addresses.push_back(node->address);
+  return addresses;
+}
 
 }  // namespace
 
@@ -51,6 +65,7 @@ Instant PairKeeper::tick(Instant now) {
   const bool waits = standing_by_.empty() && parts_.data.is_passive();
   const auto answer = lookout_->tick(slots_, peer_, waits ? kLookWhileStoppedEvery : kLookEvery, now);
   if (answer && may_write(now)) learn(*answer);
+  if (answer) renew_contact(answer->own_nodes);
   if (follower_ && follower_->has_failed()) {
     follower_.reset();
     follow_at_ = now + kFollowAgainAfter;
@@ -109,8 +124,18 @@ void PairKeeper::follow_contact() {
   const node::SharedValue* const known = shared(kContactName);
   if (known == nullptr || std::exchange(contact_version_, known->version) == known->version) return;
   Contact contact = decoded<Contact>(known->value.value_or("")).value_or(Contact());
-  if (contact.nodes != dialling_.contact.nodes) follower_.reset();
+  // A renewal keeps the password, and must not start a copy again.
+  if (contact.nodes != dialling_.contact.nodes && contact.password != dialling_.contact.password) follower_.reset();
   dialling_.contact = std::move(contact);
+}
+
+// Every node saves the contact, so it changes only once a quarter of the addresses are new. The tool's versions
+// are times, so a renewal never outranks a new password.
+void PairKeeper::renew_contact(const std::vector<Address>& nodes) {
+  const auto unknown = std::ranges::count_if(
+      nodes, [&](const Address& node) { return std::ranges::count(dialling_.contact.nodes, node) == 0; });
+  if (unknown > 0 && 4 * unknown >= std::ssize(nodes))
+    set_contact({nodes, dialling_.contact.password}, contact_version_ + 1);
 }
 
 bool PairKeeper::has_contact() const {
@@ -251,6 +276,7 @@ Report PairKeeper::report() {
                 .peer_nodes = dialling_.contact.nodes,
                 .trouble = dialling_.trouble,
                 .lineage = feed::lineage_of(routing.cluster, routing.recoveries)};
+  if (slots_.contains(0)) report.own_nodes = contacts_in(routing);
   report.pairings.take(pairings_, slots_);
   report.cursors.take(keyspace::cursors_in(parts_.data.store()), slots_);
   for (const auto& row : pairings_.of(slots_))

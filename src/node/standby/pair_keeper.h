@@ -51,6 +51,7 @@ class PairKeeper {
   void share_role();
   void restore_role(Instant now);
   void follow_contact();
+  void renew_contact(const std::vector<Address>& nodes);
   void learn(const Report& peer);
   void write(const Pairings& pairings, const Cursors& cursors);
 

@@ -12,19 +12,14 @@
 namespace quorate::standby {
 namespace {
 
-constexpr std::size_t kMostContacts = 24;
 constexpr Duration kCaughtUpWithin = 1s;
 constexpr Duration kLookAtCopyEvery = 100ms;
 constexpr Duration kShowCopyEvery = 5s;
 constexpr Duration kLongestStandstill = 60s;
 
 // Gives the visitor's nodes a login at the host's. The password is new, so no earlier standby has it.
-void introduce(Region& visitor, Region& host) {
-  Contact contact{.password = fmt::format("{:016x}{:016x}", os::entropy(), os::entropy())};
-  const std::vector<Address>& all = host.nodes();
-  const std::size_t count = std::min(all.size(), kMostContacts);
-  for (std::size_t i = 0; i < count; ++i) contact.nodes.push_back(all[i * all.size() / count]);
-
+void introduce(Region& visitor, Region& host, const std::vector<Address>& host_nodes) {
+  const Contact contact{host_nodes, fmt::format("{:016x}{:016x}", os::entropy(), os::entropy())};
   tools::EveryNode hosts(tools::Session(host.address(), host.access()));
   tools::share_user(
       hosts,
@@ -112,8 +107,8 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
                     name, source_name, folder.string()));
   }
 
-  introduce(standby, source);
-  introduce(source, standby);
+  introduce(standby, source, theirs.own_nodes);
+  introduce(source, standby, own.own_nodes);
   if (turns) {
     const Generation promise = std::max(generation, own.highest(&Pairing::promised));
     set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors,

@@ -29,6 +29,7 @@ void Survey::add(const Report& report) {
   if (!report.trouble.empty() && (!report.lag_ms || (lag_ms && report.lag_ms > lag_ms)))
     trouble = report.trouble;
   lag_ms = lag_ms && report.lag_ms ? std::max(lag_ms, report.lag_ms) : std::nullopt;
+  if (!report.own_nodes.empty()) own_nodes = report.own_nodes;
   if (!report.peer_nodes.empty()) peer_nodes = report.peer_nodes;
 }
 

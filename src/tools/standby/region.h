@@ -32,7 +32,7 @@ struct Survey {
   feed::Lineage lineage;
   std::uint64_t token = 0, keys = 0;
   std::optional<std::uint64_t> lag_ms = 0;
-  std::vector<Address> peer_nodes;
+  std::vector<Address> own_nodes, peer_nodes;
   std::string trouble;  // Of a shard that lags.
 };
 
