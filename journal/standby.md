@@ -70,3 +70,46 @@ A TCP relay adds 30 ms each way, so there is no loss, and TCP's window is never 
 | A forced promotion, with the source frozen | 1.04 s |
 | The source's usual p99 of writes, with the standby dead and then following | 7.62, 7.17 and 6.66 ms; 7.04, 7.87 and 7.36 ms |
 | Its primary's processor time in 6 s, likewise | 2.14, 2.36 and 2.16 s; 2.07, 2.14 and 2.14 s |
+
+## Figures on a quiet machine
+
+These are from three runs of the same benchmark on 32 cores of an AMD EPYC. The third run's host was busy, and its processors waited for 144 s in all. The first two waited for 0.2 and 35 s.
+
+| Measure | Target | Result |
+| --- | --- | --- |
+| `WAITSTANDBY` at p99, at a node | 90 ms | 69, 68 and 75 ms |
+| The same at a gateway | 90 ms | 71, 71 and 78 ms |
+| Lag at p99, as the source sees it | 90 ms | 71, 70 and 75 ms |
+| The same at the standby | 90 ms | 38, 48 and 41 ms |
+| From killing a primary to a usual wait, nine times on each side | 2 s | 0.35 to 0.38 s at the source; 0.46 to 0.49 s at the standby |
+| Writes stop in a planned promotion, by the tool's own count, 12 times | 2 s | 136 to 222 ms |
+| A forced promotion | 5 s | 1.01 to 1.02 s |
+| The rise in the source's p99 of writes, in nine pairs | 15% | 12, 10, 10; 3, 4, **16**; -23, **15.1** and -24% |
+| The rise in its primary's processor time | 15% | 6, 7, 4; 9, 3, **15.5**; 11, 0 and 11% |
+
+The medians of the last two rows are 10% and 7%, and the figures in bold miss the target. In the first two runs the p99 went from about 1.9 ms to 2.1 ms.
+A further run on three busy cores missed the target for the gateway's wait, at 100 ms, and for the source's lag, at 111 ms. Full-size shards have not been measured.
+
+## The drills
+
+The usual load of a drill demands that no acknowledged write is lost, so it cannot run through a forced promotion. The fare holds have their own check. A hold's reply is its place in its rider's list, so one read shows a lost, repeated, reordered or partial hold.
+The old source's requests are moved to before the promotion, and the usual check of epochs then applies unchanged.
+
+The drill cuts the link first, and kills the old source only after that has taken more holds. So a source that confirms with no receipt (`B4_no_receipt`) is caught in every run, with no race to win.
+
+## WAITSTANDBY at a gateway
+
+A request for a shard in trouble waited for the hold time, which is 10 s, though the client had allowed 500 ms. `WAIT` must wait like that, since only a primary knows its count. For `WAITSTANDBY`, 0 is always true, so its timeout is *firm*: it ends every wait of the request.
+
+Reading that code showed a second fault. News of a move comes as one push for each of the two shards. Between the two, the gateway would ask only the old owner, about only the slots that it kept.
+Some 25 reshardings under waiting clients gave no false confirmation, probably because a node sends both pushes together. The gateway now waits for the second push all the same.
+
+## Unpairing, and addresses
+
+The first `quorate unpair` cleared each slot's peer. In 2 of 80 runs of its test, the pair could not be joined again: the old source had died before it saw the hand-over, and pairing again erased that hand-over. A cleared peer also looks like a role that a recovery has lost. So the peer stays, and is marked as retired.
+
+The other side's addresses used to be those of the day on which `quorate standby` ran. After all three nodes of a source were replaced, a restarted standby never found it. The sides now exchange their lists.
+
+## An epoch that is still too low
+
+A recovery of lost voters raises epochs to about 1.8 × 10¹⁵, by the clock. If the standby never hears of it, a forced promotion starts at 10¹². Adding the clock's value to every forced generation would cover that, but would pass 2⁵³ at the fifth or sixth promotion, and give every user 16-digit tokens. It is a known issue.
