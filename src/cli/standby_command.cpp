@@ -77,7 +77,8 @@ Action define_promote(Arguments& arguments) {
 Action define_unpair(Arguments& arguments) {
   auto options = std::make_shared<PairArguments>();
   options->declare_own_side(arguments);
-  arguments.footer("The standby need not answer. It keeps its data, and stays a standby until it is promoted.");
+  arguments.footer(
+      "The standby need not answer. It keeps its data, and stays a standby until it is promoted.");
   return [options] {
     standby::Region own = options->open();
     standby::unpair(own, options->asker());

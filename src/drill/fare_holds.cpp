@@ -19,7 +19,8 @@ constexpr const char* kStandbyWaitMillis = "500";
 constexpr const char* kHoldTokenMillis = "3600000";
 
 constexpr const char* kHoldScript =
-    "redis.call('HSET',KEYS[2],ARGV[1],1) redis.call('RPUSH',KEYS[3],ARGV[1]) return redis.call('INCR',KEYS[1])";
+    "redis.call('HSET',KEYS[2],ARGV[1],1) redis.call('RPUSH',KEYS[3],ARGV[1]) return "
+    "redis.call('INCR',KEYS[1])";
 constexpr const char* kReadHoldsScript =
     "return {tonumber(redis.call('GET',KEYS[1]) or 0), redis.call('HLEN',KEYS[2]), "
     "redis.call('LRANGE',KEYS[3],0,-1)}";
@@ -134,8 +135,8 @@ FareHolds::Places FareHolds::read_places(client::ClusterClient& source) {
     for (const resp::Reply& trip : reply.elements.at(2).elements)
       places.emplace(trip.text, check::notation::integer(++place));
     if (debits == holds && holds == place) continue;
-    timeline_.add(
-        {"whole holds", fmt::format("{} has {} debits, {} holds and {} messages", rider, debits, holds, place)});
+    timeline_.add({"whole holds",
+                   fmt::format("{} has {} debits, {} holds and {} messages", rider, debits, holds, place)});
   }
   return places;
 }

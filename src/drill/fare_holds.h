@@ -17,7 +17,8 @@ class FareHolds {
  public:
   enum Answer { kAcknowledged, kConfirmed, kRefusedByRole };
 
-  FareHolds(std::array<const Fleet*, 2> regions, Timeline& timeline) : regions_(regions), timeline_(timeline) {}
+  FareHolds(std::array<const Fleet*, 2> regions, Timeline& timeline)
+      : regions_(regions), timeline_(timeline) {}
 
   // Half of them go through the region's gateway, if it has one.
   void start_clients(std::size_t region, Random& seeds);

@@ -7,7 +7,14 @@ namespace quorate::drill {
 
 struct Scenario {
   // kDisks has power cuts too.
-  enum Needs { kProcesses = 0, kNetwork = 1, kClocks = 2, kDisks = 4, kSecondRegion = 8, kRoot = kNetwork | kDisks };
+  enum Needs {
+    kProcesses = 0,
+    kNetwork = 1,
+    kClocks = 2,
+    kDisks = 4,
+    kSecondRegion = 8,
+    kRoot = kNetwork | kDisks
+  };
 
   const char* name;
   const char* summary;

@@ -52,7 +52,8 @@ class RegionPair {
   }
 
   // The old source's clients still reach it, until its nodes die too.
-  void lose_source(bool nodes_die, const std::function<void()>& meanwhile = [] {}) {
+  void lose_source(
+      bool nodes_die, const std::function<void()>& meanwhile = [] {}) {
     const std::size_t old = source_;
     Fleet& lost = regions_[old].fleet;
     drill_.fleet.damage_between_regions({.loss = 1});
@@ -197,7 +198,8 @@ void region_faults(Drill& drill) {
 Scenarios region_scenarios() {
   constexpr int kNeeds = Scenario::kNetwork | Scenario::kSecondRegion;
   return {
-      {"region-loss", "lose a region under fare holds, promote its standby, and go back", region_loss, kNeeds},
+      {"region-loss", "lose a region under fare holds, promote its standby, and go back", region_loss,
+       kNeeds},
       {"region-faults", "promote standbys amid failovers and resharding, until the duration ends",
        region_faults, kNeeds},
   };

@@ -114,7 +114,7 @@ Pairing paired_again(const Pairing& usual, bool is_empty) {
           .generation = usual.generation,
           .lift = usual.promised.value,
           .halted = usual.is_standby() && !is_empty,
- .peer_retired = usual.peer_retired};
+          .peer_retired = usual.peer_retired};
 }
 
 Generation generation_for(Side own, Side peer, std::uint64_t least) {

@@ -57,7 +57,9 @@ def test_help_lists_the_scenarios():
     assert len(AILMENTS) >= 12 and "mtu-hole" in AILMENTS
 
 
-@pytest.mark.parametrize("scenario", [name for name in SCENARIOS if not name.startswith(("sick-", "region-"))])
+@pytest.mark.parametrize(
+    "scenario", [name for name in SCENARIOS if not name.startswith(("sick-", "region-"))]
+)
 def test_promises_hold(scenario, tmp_path):
     if SCENARIOS[scenario] == "*" and not has_test_hosts():
         pytest.skip("needs root, for network namespaces, FUSE and loop devices")

@@ -41,7 +41,7 @@ drill::Scenarios all_scenarios(const std::vector<std::string>& faults) {
                                          drill::sick_scenarios(),
                                          drill::planned_scenarios(),
                                          drill::disaster_scenarios(),
- drill::region_scenarios(),
+                                         drill::region_scenarios(),
                                          {drill::random_scenario(faults)}}) {
     all.insert(all.end(), family.begin(), family.end());
   }
@@ -106,7 +106,9 @@ Action define(Arguments& arguments) {
   arguments.optional("address", options->target.address, "For observe: HOST:PORT of any node");
   arguments.optional("--seed", drill.seed,
                      "Decides the faults and requests. A new one is drawn if not given");
-  arguments.optional("--duration", options->duration, "Seconds, for calm, random, havoc, region-faults and observe")
+  arguments
+      .optional("--duration", options->duration,
+                "Seconds, for calm, random, havoc, region-faults and observe")
       .within(0, 86400);
   arguments.optional("--shards", plan.shards, "Shards; some scenarios default to more").within(1, 1000);
   arguments.optional("--replicas", plan.replicas, "Replicas of each primary").within(1, 8);

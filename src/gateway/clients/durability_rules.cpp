@@ -110,8 +110,7 @@ void wait(Call& call) {
   const ShardMap& map = call.parts.map;
   const WrittenShards& written = client.written_shards;
   const bool for_standby = awaited_by(call) == WrittenShards::kAtStandby;
-  if (for_standby && !written.any() && !written.doubted() &&
-      !client.doubted)
+  if (for_standby && !written.any() && !written.doubted() && !client.doubted)
     return call.fail(text_of(resp::Reason::kNothingWritten));
   if (!client.confirming)
     client.confirming =
@@ -123,7 +122,8 @@ void wait(Call& call) {
   if (shards.empty()) shards.push_back(map.home());
   // Only a slot's next owner can say whether the standby has a write that left with the slot.
   const bool placed = std::ranges::none_of(shards, [&](ShardIndex shard) {
-    return shard == kNoShard || map.slots_of(shard).empty() || (for_standby && map.has_slots_in_transit(shard));
+    return shard == kNoShard || map.slots_of(shard).empty() ||
+           (for_standby && map.has_slots_in_transit(shard));
   });
   if (for_standby) client.map_awaited_until = std::min(client.map_awaited_until, client.confirming->deadline);
   if (!call.await_map(placed)) return;

@@ -111,7 +111,7 @@ class ShardMap {
   std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
   std::vector<ShardIndex> last_owners_ = owners_;  // A slot that moves may have no owner for a moment.
   std::vector<SlotSet> owned_;                     // By shard.
-  std::vector<bool> in_transit_from_;  // By shard.
+  std::vector<bool> in_transit_from_;              // By shard.
   std::vector<Move> moves_;
   std::vector<ShardIndex> active_;
   ShardIndex home_ = kNoShard;

@@ -60,7 +60,8 @@ bool Sender::try_send(Request& request, Instant now) {
   if (request.earlier != nullptr) return try_to_follow(request, shard, now);
   if (request.error.reason == resp::Reason::kOverloaded) [[unlikely]]
     pass_on_shedding(request, shard, now);
-  if (request.origin->ending.gone || request.trouble.hopeless || request.command().has_expired(now)) return meet(Obstacle::kFinal, request, now);
+  if (request.origin->ending.gone || request.trouble.hopeless || request.command().has_expired(now))
+    return meet(Obstacle::kFinal, request, now);
   if (must_not_run(request, shard)) {
     if (!request.in_doubt() || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request, now), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");

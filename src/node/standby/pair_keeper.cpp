@@ -100,7 +100,8 @@ void PairKeeper::follow_view() {
   unchanged_since_ = parts_.replica.end().offset;
   standing_by_ = pairings_.where(std::mem_fn(&Pairing::is_standby), slots_);
   Side peer;
-  for (const auto& row : pairings_.of(slots_)) peer = std::max(peer, row.value.peer_retired ? Side() : row.value.peer);
+  for (const auto& row : pairings_.of(slots_))
+    peer = std::max(peer, row.value.peer_retired ? Side() : row.value.peer);
   if (tenure_ != view->tenure || peer_ != peer) {
     tenure_ = view->tenure, peer_ = peer;
     led_since_ = os::now();
@@ -125,12 +126,13 @@ void PairKeeper::follow_contact() {
   if (known == nullptr || std::exchange(contact_version_, known->version) == known->version) return;
   Contact contact = decoded<Contact>(known->value.value_or("")).value_or(Contact());
   // A renewal keeps the password, and must not start a copy again.
-  if (contact.nodes != dialling_.contact.nodes && contact.password != dialling_.contact.password) follower_.reset();
+  if (contact.nodes != dialling_.contact.nodes && contact.password != dialling_.contact.password)
+    follower_.reset();
   dialling_.contact = std::move(contact);
 }
 
-// Every node saves the contact, so it changes only once a quarter of the addresses are new. The tool's versions
-// are times, so a renewal never outranks a new password.
+// Every node saves the contact, so it changes only once a quarter of the addresses are new. The tool's
+// versions are times, so a renewal never outranks a new password.
 void PairKeeper::renew_contact(const std::vector<Address>& nodes) {
   const auto unknown = std::ranges::count_if(
       nodes, [&](const Address& node) { return std::ranges::count(dialling_.contact.nodes, node) == 0; });

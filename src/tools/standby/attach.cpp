@@ -96,7 +96,8 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
       own.any([&](const Pairing& slot) { return !slot.is_standby() && slot.generation >= generation; }))
     throw std::runtime_error(
         fmt::format("{} was promoted after {}, so swap the two addresses", name, source_name));
-  if (theirs.any([&](const Pairing& slot) { return slot.peer && slot.peer != own.side && !slot.peer_retired; }))
+  if (theirs.any(
+          [&](const Pairing& slot) { return slot.peer && slot.peer != own.side && !slot.peer_retired; }))
     confirm(fmt::format("{} has another standby, which must never be promoted after this.", source_name));
   const bool resumes = own.any(&Pairing::halted);
   if (resumes) {

@@ -5,8 +5,8 @@
 
 namespace quorate::standby {
 
-// Makes a source forget its standby, which need not answer. It may be interrupted and run again. `confirm` may
-// throw.
+// Makes a source forget its standby, which need not answer. It may be interrupted and run again. `confirm`
+// may throw.
 void unpair(Region& source, const std::function<void(const std::string& question)>& confirm);
 
 }  // namespace quorate::standby
