@@ -110,6 +110,7 @@ The first `quorate unpair` cleared each slot's peer. In 2 of 80 runs of its test
 
 The other side's addresses used to be those of the day on which `quorate standby` ran. After all three nodes of a source were replaced, a restarted standby never found it. The sides now exchange their lists.
 
-## An epoch that is still too low
+## An epoch that was too low
 
-A recovery of lost voters raises epochs to about 1.8 × 10¹⁵, by the clock. If the standby never hears of it, a forced promotion starts at 10¹². Adding the clock's value to every forced generation would cover that, but would pass 2⁵³ at the fifth or sixth promotion, and give every user 16-digit tokens. It is a known issue.
+A recovery of lost voters raises epochs to about 1.8 × 10¹⁵, by the clock. If the standby never hears of it, a forced promotion used to start at 10¹². It now starts above the clock too, at the price of 16-digit tokens.
+A source that was itself promoted by force adds its lift to a recovery's epoch, and so still gets ahead. Adding the clock's value to every forced generation would cover that, but would pass 2⁵³ at the fifth or sixth promotion. That case is a known issue.

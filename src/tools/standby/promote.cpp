@@ -90,7 +90,10 @@ class PlannedPromotion {
 
 void force(Region& target, const Survey& own) {
   const Side peer = own.highest(&Pairing::peer);
-  const Generation generation = generation_for(own.side, peer, highest_known(own) + kForcedMargin);
+  // A recovery of the other side's voters, of which this side may not have heard, sets its epochs by the
+  // clock.
+  const std::uint64_t highest = std::max<std::uint64_t>(highest_known(own), os::unix_micros());
+  const Generation generation = generation_for(own.side, peer, highest + kForcedMargin);
   target.take({Step::Kind::kStop, own.side, peer, generation});
   target.take({Step::Kind::kSeize, own.side, peer, generation});
   fmt::print(

@@ -1,4 +1,4 @@
-"""A source's lost voters are recovered while its standby is away. A forced promotion must still raise the epoch.
+"""A source that was promoted by force is recovered unseen. The next forced promotion must still raise the epoch.
 
 With --control the source is not recovered.
 """
@@ -8,7 +8,11 @@ from kit import CONTROL, Fleet, end, reply, tool, until
 with Fleet() as fleet:
     fleet.create([9100], "--replicas", 0)
     fleet.create([9000, 9001, 9002])
-    assert tool("standby", "127.0.0.1:9100", "--of", "127.0.0.1:9000")[0] == 0
+    assert tool("standby", "127.0.0.1:9000", "--of", "127.0.0.1:9100")[0] == 0
+    fleet.signal([9100], 19)
+    assert tool("promote", "127.0.0.1:9000", "--source-gone", "--yes")[0] == 0
+    fleet.signal([9100], 18)
+    assert tool("standby", "127.0.0.1:9100", "--of", "127.0.0.1:9000", cwd=fleet.root)[0] == 0
     fleet.kill([9100])
     if not CONTROL:
         fleet.kill([9001, 9002])
