@@ -96,6 +96,9 @@ The usual load of a drill demands that no acknowledged write is lost, so it cann
 The old source's requests are moved to before the promotion, and the usual check of epochs then applies unchanged.
 
 The drill cuts the link first, and kills the old source only after that has taken more holds. So a source that confirms with no receipt (`B4_no_receipt`) is caught in every run, with no race to win.
+One run at a light load missed a planned promotion that did not wait for the last changes, probably because those travel as fast as the tool's own steps. `tests/cluster/test_standby.py` covers that rule.
+
+`region-faults --gateway --duration 80` passed with the seeds 1 to 7.
 
 ## WAITSTANDBY at a gateway
 

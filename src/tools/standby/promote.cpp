@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "base/testing.h"
 #include "os/clock.h"
 
 namespace quorate::standby {
@@ -66,8 +65,7 @@ class PlannedPromotion {
       theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_});
     } while (theirs_.token >= generation_.value);
     for (const Instant deadline = os::now() + Region::kPatience;
-         !lacking(own_, theirs_, theirs_.drained).empty() && !QUORATE_BROKEN("B7_drained");
-         std::this_thread::sleep_for(kSurveyAgainAfter)) {
+         !lacking(own_, theirs_, theirs_.drained).empty(); std::this_thread::sleep_for(kSurveyAgainAfter)) {
       if (os::now() > deadline) throw client::Error("the last changes have not arrived");
       // A slot that was stopped may have begun to follow since.
       if (!own_.all(&Pairing::is_standby)) own_ = target_.survey();
