@@ -21,10 +21,10 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [hand-over-votes-first](hand-over-votes-first.md) | Collect the votes before the primary drains |
 | [routing-by-changes](routing-by-changes.md) | Send the data thread only what has changed |
 | [rounds-through-a-coordinator](rounds-through-a-coordinator.md) | Put many shards' ballots in a few rounds |
-- [A budget for a full network](a-budget-for-a-full-network.md)
-- [A zone's loss, and where a large failover's time goes](a-zones-loss.md)
-- [Each voter's own evidence](each-voters-own-evidence.md)
-- [A zone's loss on real servers](a-zones-loss-on-real-servers.md)
+| [a-budget-for-a-full-network](a-budget-for-a-full-network.md) | A budget for a full network |
+| [a-zones-loss](a-zones-loss.md) | A zone's loss, and where a large failover's time goes |
+| [each-voters-own-evidence](each-voters-own-evidence.md) | Each voter's own evidence |
+| [a-zones-loss-on-real-servers](a-zones-loss-on-real-servers.md) | A zone's loss on real servers |
 
 ## Slow machines
 
@@ -75,7 +75,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [overload](overload.md) | Share time among users, and shed open loops |
 | [io-threads](io-threads.md) | Let other threads make the system calls |
 | [connection-storms](connection-storms.md) | Shake hands on other threads, latest first |
-- [What a round costs in pipelines of 8](cost-of-a-round.md)
+| [cost-of-a-round](cost-of-a-round.md) | What a round costs in pipelines of 8 |
 
 ## Storage and restarts
 
@@ -96,7 +96,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [ring-outlives-its-folder](ring-outlives-its-folder.md) | Encrypt the ring with a key in its folder |
 | [threaded-loading](threaded-loading.md) | Interleave slots, and load them on threads |
 | [absent-copies](absent-copies.md) | Keep the log for a copy that is away |
-- [The log is written over its own old files, in physical sectors](writing-less-to-the-disk.md)
+| [writing-less-to-the-disk](writing-less-to-the-disk.md) | The log is written over its own old files, in physical sectors |
 
 ## Keys, memory and commands
 
@@ -116,8 +116,8 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [notifications-eviction-hot-keys](notifications-eviction-hot-keys.md) | Derive notifications from effects, and evict only named keys |
 | [memory-that-others-take](memory-that-others-take.md) | Refuse to grow when the kernel has little memory left |
 | [classic-messages](classic-messages.md) | Make a message an entry in its hub's stream |
-- [Two ways below three plain copies in memory](below-three-copies-of-memory.md)
-- [One memory budget](memory-budget.md)
+| [below-three-copies-of-memory](below-three-copies-of-memory.md) | Two ways below three plain copies in memory |
+| [memory-budget](memory-budget.md) | One memory budget |
 
 ## Gateways and clients
 
@@ -132,9 +132,9 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [client-side-caching](client-side-caching.md) | Track reads on the shared link, and settle every doubt with a null |
 | [gateway-detours](gateway-detours.md) | Go around a blocked path through another node |
 | [gateway-pace](gateway-pace.md) | Gather the requests of a gateway's clients |
-- [The order of a gateway's requests behind OOM](order-behind-oom.md)
-- [Shedding only clients that ask again](shedding-on-evidence.md)
-- [A user's clients go in the order in which they came](turns-in-order.md)
+| [order-behind-oom](order-behind-oom.md) | The order of a gateway's requests behind OOM |
+| [shedding-on-evidence](shedding-on-evidence.md) | Shedding only clients that ask again |
+| [turns-in-order](turns-in-order.md) | A user's clients go in the order in which they came |
 
 ## Tools and operations
 
@@ -148,9 +148,9 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [monitor](monitor.md) | Filter commands at the node, and count a gateway's keys without waiting |
 | [rolling-updates](rolling-updates.md) | Say when a node is ready, and when it may stop |
 | [target-belongs-to-the-migration](target-belongs-to-the-migration.md) | Hold a migration's slots until the cut-over |
-- [Running under Kubernetes](kubernetes.md)
-- [Restoring to a moment: the times and the moves are marks in the stream](restore-to-a-moment.md)
-- [A standby cluster: the design](standby.md)
+| [kubernetes](kubernetes.md) | Running under Kubernetes |
+| [restore-to-a-moment](restore-to-a-moment.md) | Restoring to a moment: the times and the moves are marks in the stream |
+| [standby](standby.md) | A standby cluster: the design |
 
 ## How it is tested
 
@@ -166,7 +166,7 @@ and [the design pages](../docs/dev/design.md) describe today's. [Records of runs
 | [checks-read-again](checks-read-again.md) | Take the excuses out of the sick drills and the gateway's simulator |
 | [changed-tests-of-0.3.0](changed-tests-of-0.3.0.md) | A second reading of each test that 0.3.0 changed |
 | [groundwork-of-0.3.0](groundwork-of-0.3.0.md) | Compile files together, drop protocol level 1, and part the manual |
-- [Tests that failed once in hundreds of runs](rare-failures.md)
+| [rare-failures](rare-failures.md) | Tests that failed once in hundreds of runs |
 
 ## Records of runs
 
@@ -179,7 +179,8 @@ These say what was measured or found at one commit.
 | Sweeps of the simulator | [clusters-that-stayed-down](clusters-that-stayed-down.md), [seeds-that-did-not-recover](seeds-that-did-not-recover.md) |
 | Readings of the code | [assumptions-checked](assumptions-checked.md), [hunt-by-reading-commands](hunt-by-reading-commands.md), [hunt-by-reading-gateway](hunt-by-reading-gateway.md), [hunt-by-reading-io](hunt-by-reading-io.md), [hunt-by-reading-storage](hunt-by-reading-storage.md) |
 | [cost-of-the-disk-fixes](cost-of-the-disk-fixes.md) | What the fixes for full and hung disks cost |
-- [What only real machines could say about 0.3.0](real-machines-for-0.3.0.md)
+| [scorecard-before](scorecard-before.txt), [scorecard-after](scorecard-after.txt) | The scorecard of health, before and after [the judging was rewritten](judging-health-from-one-table.md) |
+| [real-machines-for-0.3.0](real-machines-for-0.3.0.md) | What only real machines could say about 0.3.0 |
 
 ## Bugs
 
