@@ -9,6 +9,7 @@
 #include "commands/arguments.h"
 #include "commands/keys/digest.h"
 #include "os/text_file.h"
+#include "keyspace/pairing_steps.h"
 #include "resp/refusals.h"
 
 namespace quorate::commands {
@@ -24,6 +25,17 @@ constexpr std::pair<std::string_view, std::string_view> kAlsoNeeds[] = {{"acl|sh
                                                                         {"acl|shared", "acl|list"},
                                                                         {"config|share", "config|set"},
                                                                         {"config|shared", "config|get"}};
+
+// Each of these forms reads or changes data with no regard to keys, as an export or an import does. So it
+// needs that right too, and rules that forbid only those two keep a user from the data.
+struct DataForm {
+  std::string_view command, verb, needed;
+};
+constexpr DataForm kDataForms[] = {{"quorate|peer", "feed", "quorate|export"},
+                                   {"quorate|peer", "receipt", "quorate|import"},
+                                   {"quorate|standby", "step", "quorate|import"},
+                                   {"quorate|standby", "contact", "quorate|import"},
+                                   {"quorate|hold", "release", "quorate|import"}};
 
 std::string_view apply_password_rule(User& user, std::string_view rule) {
   const bool hashed = rule[0] == '#' || rule[0] == '!';
@@ -291,6 +303,12 @@ std::optional<Denial> Users::check(const User& user, const Command& command, Arg
   if (command.has(kAdmin)) {
     for (const auto& [name, needed] : kAlsoNeeds) {
       if (name == command.name && !user.commands[table_.find_full_name(needed)->id])
+        return Denial{"command", needed};
+    }
+    // With no argument, a verb only asks. The other cluster's nodes send receipts, and must not import.
+    for (const auto& [name, verb, needed] : kDataForms) {
+      if (name == command.name && args.size() > 3 && is_word(args[2], verb) &&
+          user.name != standby::kPeerUser && !user.commands[table_.find_full_name(needed)->id])
         return Denial{"command", needed};
     }
   }
