@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .connection import Connection
+from .program import wait_until
 
 
 def flags(settings: Mapping[str, object]) -> list[str]:
@@ -100,6 +101,10 @@ class Process:
 
     def log(self) -> str:
         return self.log_path.read_text(errors="replace")
+
+    def wait_logged(self, pattern: str) -> re.Match[str]:
+        """A thread of its own writes the log, so a line may come after the effect that it tells of."""
+        return wait_until(lambda: re.search(pattern, self.log()), f"{pattern!r} in {self.log_path}")
 
 
 class Server(Process):

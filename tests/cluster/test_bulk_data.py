@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from harness import wait_until
 
 MB = 1 << 20
 
@@ -75,7 +76,7 @@ def test_a_full_copy_frees_the_data_that_it_replaces_first(make_cluster):
         fill(20_000)
     replica.start()
     cluster.wait_healthy()
-    assert "taking a full copy" in replica.log().split("is listening")[-1]
+    wait_until(lambda: "taking a full copy" in replica.log().split("is listening")[-1], "the log's line")
     peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{replica.pid}/status").read_text())[1]) << 10
     assert peak < alone + 90 * MB
 

@@ -134,7 +134,8 @@ def test_a_deposed_primary_repairs_the_keys_that_its_last_writes_touched(make_cl
     full_copies = old.log().count("taking a full copy")
     old.resume()
     wait_until(lambda: old in cluster.copies(), "the old primary to be in sync")
-    assert "repairing" in old.log() and old.log().count("taking a full copy") == full_copies
+    old.wait_logged("repairing")
+    assert old.log().count("taking a full copy") == full_copies
     cluster.wait_identical()
     old.restart()
     cluster.wait_healthy()
@@ -154,4 +155,5 @@ def test_a_replica_that_the_backlog_no_longer_covers_reads_the_log(make_cluster)
     replica.start()
     cluster.wait_healthy()
     cluster.wait_identical()
-    assert "from the log on disk" in primary.log() and syncs(primary)[1] == full_before
+    primary.wait_logged("from the log on disk")
+    assert syncs(primary)[1] == full_before

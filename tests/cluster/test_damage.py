@@ -48,6 +48,7 @@ def test_damage_to_a_lone_copy_is_named_and_the_rest_is_set_aside(make_cluster, 
     flip(path, at)
     node.start()
     wait_until(lambda: "quorate recover" in str(node.call("GET", "key0")), "a refusal")
+    node.wait_logged("is damaged or cut short")
     node.restart()  # The damage is not forgotten, though the log now goes around it.
     wait_until(lambda: "quorate recover" in str(node.call("GET", "key0")), "a refusal")
     wait_until(lambda: damage_in_status(node), "a problem")
@@ -96,4 +97,4 @@ def test_a_flipped_bit_in_a_small_file_loses_nothing(make_cluster, name):
     node.start()
     assert node.id == before and cluster.call("GET", "key0", timeout=20).startswith("value-0-")
     assert node.call("CONFIG", "GET", "slowlog-max-len")[1] == "77"
-    assert re.search(rf"{name[:-1]}. is damaged", node.log())
+    node.wait_logged(rf"{name[:-1]}. is damaged")

@@ -34,7 +34,7 @@ def test_a_restarted_replica_fetches_only_what_it_missed(make_cluster):
     replica.start()
     cluster.wait_healthy()
     cluster.wait_identical()
-    assert "is catching up on the last" in primary.log()
+    primary.wait_logged("is catching up on the last")
     assert "full copy" not in primary.log()
 
 

@@ -180,6 +180,7 @@ def test_a_gateway_goes_around_a_blocked_path_and_comes_back(make_cluster, verdi
         assert client.call("SET", "large", large) == "OK" and client.call("GET", "large") == large
         assert client.call("RPUSH", "jobs", "a") == 1 and consumer.read() == ["jobs", "a"]
 
+        gateway.wait_logged("through the node at")
         next(node for node in replicas if f"through the node at {node.address}" in gateway.log()).pause()
         assert client.call("INCR", "n") == 3 and cluster.primary() is primary
 

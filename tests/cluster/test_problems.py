@@ -66,7 +66,7 @@ def test_a_shard_that_takes_no_writes(make_cluster):
     assert cluster.run("status", primary.address).returncode == 0
     second.kill()
     wait_until(lambda: cluster.run("status", primary.address, check=False).returncode == 3)
-    assert re.search("warning.*FAIL", primary.log() + second.log())
+    wait_until(lambda: re.search("warning.*FAIL", primary.log() + second.log()), "a warning")
 
 
 def test_a_cluster_that_is_fenced(make_cluster):

@@ -78,7 +78,8 @@ def test_a_needed_node_serves_through_sigterm_until_it_can_be_spared(make_cluste
 
     needed.signal(signal.SIGTERM)
     wait_until(lambda: "shard 0 cannot do without it" in problems(cluster), "it to say so")
-    assert "SIGINT stops it at once" in needed.log() and readiness(needed) == "stopping"
+    needed.wait_logged("SIGINT stops it at once")
+    assert readiness(needed) == "stopping"
     needed.signal(signal.SIGTERM)
     with pytest.raises(subprocess.TimeoutExpired):
         needed.wait_down(3)

@@ -94,7 +94,7 @@ def test_a_folder_whose_files_are_the_sealed_ones_is_exposed_by_a_later_beat(mak
 
     node.start()
     assert_refused([node], [key], "come back from older folders")
-    assert "has had beat" in node.log()
+    node.wait_logged("has had beat")
 
 
 @pytest.mark.parametrize("ack_after", ["disk", "memory"])

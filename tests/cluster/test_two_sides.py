@@ -135,6 +135,7 @@ def test_a_later_recovery_passes_the_epochs_of_a_side_that_was_recovered_twice_a
     for votes in first.dir.glob("votes.*"):  # So that the roll is lost again.
         votes.unlink()
     issued.append(serve_alone(first))
+    first.wait_logged("(?s)replaced the lost roll.*replaced the lost roll")
     assert first.log().count("replaced the lost roll") == 2
     first.drop_shared_memory()
     issued += [serve_alone(first), serve_alone(second)]

@@ -187,7 +187,7 @@ def test_a_program_below_the_level_in_force_is_refused_and_told_why(make_cluster
     cluster.program = OLD
     newcomer = cluster.add_node()
     wait_until(lambda: "install a later release on this node" in newcomer.log(), "the newcomer to say why")
-    assert "install a later release on it" in "".join(node.log() for node in cluster.copies())
+    wait_until(lambda: any("install a later release on it" in node.log() for node in cluster.copies()))
     assert newcomer.admin("NODE")["cluster"] is None and len(cluster.status()["nodes"]) == 3
 
     member = cluster.replicas()[0]
