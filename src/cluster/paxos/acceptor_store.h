@@ -57,6 +57,8 @@ class AcceptorStore {
   bool failing() const { return failing_; }
   Instant last_ballot() const { return last_ballot_; }  // That this seat took part in, for any shard.
   Duration latency() const;                             // Of a save, lately.
+  // Its two phases may each wait behind another save, and a voter's disk may be slower than this one.
+  Duration election_time() const { return 8 * latency(); }
 
  private:
   struct Held {

@@ -6,8 +6,6 @@ namespace quorate::cluster {
 namespace {
 
 constexpr std::size_t kStaggeredRanks = 4;
-// Its two phases may each wait behind another save, and a voter's disk may be slower than this one.
-constexpr int kSavesInAnElection = 8;
 
 }  // namespace
 
@@ -24,7 +22,7 @@ bool RenewalScheduler::waits_for_ballots() {
   const Instant now = timers_.now();
   const bool elections = elections_pending();
   if (!std::exchange(elections_seen_, elections) && elections) elections_since_ = now;
-  const Duration wait = timing_.wait_for_elections + kSavesInAnElection * store_.latency();
+  const Duration wait = timing_.wait_for_elections + store_.election_time();
   const Instant since = std::clamp(elections_since_, needed_since_, needed_since_ + wait);
   // By then their news has come. A driver without it would be sent every new record by every voter.
   const Instant ballots_over = store_.last_ballot() + timing_.lull(map_.seats()) * 5 / 4;

@@ -41,6 +41,21 @@ STORY(Congestion, ARenewalLetsElectionsOnSlowDisksFinish) {
   }
 }
 
+// A save takes as long as the flushes ahead of it, so the voters' favours for a candidate end at odd times.
+STORY(Congestion, RivalsDoNotSplitTheVotersOfUnevenDisks) {
+  for (const std::uint64_t seed : {9, 20, 28, 38, 44, 50, 51, 83}) {
+    Story story(with_memory_acks({.seed = seed, .shards = 6, .racks = 3}));
+    Random random(seed);
+    for (int step = -10; step < 80 && story.events("take-over") < 2; ++step) {
+      for (const NodeNumber node : story.all())
+        story.set_disk(node, DiskTrouble::kNone, random.between(600ms, 2400ms));
+      if (step == 0) story.lose(story.rack(0), Loss::kKill);
+      story.run_for(100ms);
+    }
+    EXPECT_EQ(story.events("take-over"), 2) << "seed " << seed;
+  }
+}
+
 // Claims are lost until both candidates stand, and a renewal has put their first claims in doubt.
 STORY(Congestion, RivalsLetASlowBallotFinish) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
