@@ -68,7 +68,7 @@ def with_options_as_names(words, rng):
 
 
 def is_documented(words, ours, theirs, valkey_9):
-    """The differences that docs/notifications.md lists, and BITFIELD's padding of a string."""
+    """The differences that docs/dev/serving-rules.md lists, and BITFIELD's padding of a string."""
     if [event for event in ours if event in theirs] != [event for event in theirs if event in ours]:
         return False
     ours, theirs = (Counter(events) for events in (ours, theirs))
