@@ -73,3 +73,50 @@ Amid the first row's noise, a true delay of 20 ms is found after a median of 794
 Of 101 rows of the scorecard, for sick primaries and for noise, three changed: the median for a starved primary rose by 2 to 15 ms.
 
 Four long stalls in a row still count as a stutter, which convicted 40 and 90 times in the last two rows. The rules for followers are unchanged, and neither change was tried on the noisy real machines.
+
+## A search for the rest
+
+Plain repeats find a failure of one run in hundreds too slowly, so the suites were run under conditions that widen every window. All runs were on a machine with a load average of 90 to 250 on 32 cores.
+A wrapper ([its patch](prototypes/stalled-threads.patch)) held up single threads at random with `ptrace`, which leaves a test's own `SIGSTOP` alone.
+
+| Condition | Tests | Failed | Mostly because |
+| --- | --- | --- | --- |
+| Every thread stalls for 3 to 120 ms, 8% of the time | 818 | 2 | The wrapper's own doing |
+| The same for up to 200 ms, 25% of the time | 1,143 | 21 | A healthy primary was dropped as slow |
+| The same for 20% of the time, once that rule was mended | 949 | 4 | Two such drops, a log line, and a test that a new command had outdated |
+| Only the product stalls, for up to 150 ms, 40% of the time | 818 | 9 | The load timed out in its own process |
+| Only the test stalls, for up to 500 ms, 35% of the time | 1,024 | 0 | |
+| The test shares one core with its nodes, at real-time priority | 808 | 0 | |
+| A test sees no log line younger than 0.6 s | 51 | 5 | The log was read once |
+
+The last four rows had a `slow-margin` of 10 s, to show what else there was.
+
+### A library on its way called a cut-over off
+
+`test_follows_load_through_a_failover_on_each_side` failed twice under the stalls, at the same step as above. The test loads a library shortly before Ctrl-C. The tool compared the libraries first, and only then waited for the last changes.
+So this is a second possible cause of that earlier failure. The tool now compares them after the round, and still before it makes the source refuse writes. A new test failed 10 runs of 10 before, and passed 40 of 40 after.
+
+### Two heirs outbid each other for good on slow disks
+
+In the drill `bad-disks`, a shard had no primary for 10 s. The second heir had won one voter and been outbid. It gave way for 3 s, but that voter favoured it for three slow saves, which was longer.
+So it stood again, renewed the favour, and upset the first heir's ballot. Every voter was needed, since a rack was dead. The simulator showed the same once each save drew its own time, from 0.3 to 2.4 s.
+
+| Change | Seeds in which an election took over 8 s |
+| --- | --- |
+| None | 17 of 200 |
+| The second heir believes the first for eight of its own saves longer | 5 of 100 |
+| An outbid heir gives way for eight of its own saves | 7 of 100 |
+| A voter defers the first heir for 500 ms at most | 25 of 400 |
+| A voter's favour lasts for eight saves | 8 of 400, and 17.8 s at worst |
+| **The last two together** | 8 of 400, and 13.5 s at worst |
+
+An heir that is no voter may not have saved anything lately, so the voters know best how slow the disks are. The rule was then limited to voters whose saves are slow.
+In the seven remaining seeds that were traced, a renewal by a quicker voter came in the middle of the election, which then began again. That is still open.
+
+### Faults of the tests
+
+- **A fixed rate was not always sent.** With one request on each of 24 connections, replies of over 12 ms held 2,000 requests a second back inside the load's own process, where they timed out. A connection may now carry eight.
+  That does not help nodes that lack processor time: under ThreadSanitizer a primary with TLS takes 64% of a core at that rate, and four such tests still failed on crowded cores.
+- **Thirteen assertions read a log once.** A thread of its own writes the log, so they now wait for their lines.
+- **Three tests had a hold time that a request which must succeed could outlast.**
+- **The simulator's judge did not know that a doubted log proves nothing after a lost roll (F3).** One of the kept plans reached that case after an unrelated change had shifted its timing, and 1,239 other timings of that plan did not.

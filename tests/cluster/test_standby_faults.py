@@ -76,7 +76,8 @@ def test_a_standby_that_has_lost_its_place_is_copied_again(make_cluster):
             return len(load.confirmed) > confirmed + 100
 
         wait_until(is_confirming, "the new copy")
-    assert all("copied from the source again" in node.log() for node in standby.nodes)
+    for node in standby.nodes:
+        node.wait_logged("copied from the source again")
     assert reader.call("DBSIZE") == 3 * RIDERS + 1
 
 
