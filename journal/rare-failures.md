@@ -119,4 +119,4 @@ In the seven remaining seeds that were traced, a renewal by a quicker voter came
   That does not help nodes that lack processor time: under ThreadSanitizer a primary with TLS takes 64% of a core at that rate, and four such tests still failed on crowded cores.
 - **Thirteen assertions read a log once.** A thread of its own writes the log, so they now wait for their lines.
 - **Three tests had a hold time that a request which must succeed could outlast.**
-- **The simulator's judge did not know that a doubted log proves nothing after a lost roll (F3).** One of the kept plans reached that case after an unrelated change had shifted its timing, and 1,239 other timings of that plan did not.
+- **The simulator's judge did not know that a doubted log proves nothing after a lost roll (F3).** One of the kept plans reached that case when the new timer for rival heirs shifted the draws that vary every timer, and 1,239 other timings of that plan did not.
