@@ -432,3 +432,13 @@ def test_a_damaged_manifest_is_refused(make_cluster, folder):
             "damaged"
             in cluster.run("restore", cluster.address, backup, "--replace", "--yes", check=False).stderr
         )
+
+
+def test_a_backup_may_go_to_the_top_of_a_new_volume_once(make_cluster, folder):
+    cluster, volume = make_cluster(shards=1), folder / "volume"
+    (volume / "lost+found").mkdir(parents=True)
+    assert cluster.call("SET", "hold", "12.50") == "OK"
+    cluster.run("backup", cluster.address, volume)
+    assert (volume / "manifest.json").exists()
+    again = subprocess.run([QUORATE, "backup", cluster.address, volume], capture_output=True, text=True)
+    assert again.returncode == 1 and "is not empty" in again.stderr

@@ -57,7 +57,8 @@ void back_up(const BackupJob& job, BackupProgress& progress) {
   const std::vector<ShardSlots> shards = client::retry_until(
       os::now() + kFailoverPatience, [&] { return fetch_shards(nodes, job.access, SlotSet::all()); }, 200ms);
   std::filesystem::create_directories(job.folder);
-  if (!std::filesystem::is_empty(job.folder)) {
+  for (const auto& entry : std::filesystem::directory_iterator(job.folder)) {
+    if (entry.path().filename() == "lost+found") continue;  // A new ext4 volume has it.
     throw std::runtime_error(fmt::format("{} is not empty: give a new folder", job.folder.string()));
   }
   progress.shards = shards.size();
