@@ -76,7 +76,7 @@ kubernetes-test: build
 
 # Tries each open bug of docs/known-issues.md. Some load the machine on purpose, so run it alone.
 known-test: WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-known-test: build clients
+known-test: build-tests clients
 	$(PYTEST) -rxX tests/known $(TESTS)
 
 lint:

@@ -10,10 +10,15 @@
 namespace quorate::sim {
 
 // The variable SEEDS chooses other seeds than 1 to `last`.
-void expect_every_rule_kept(const auto& run_trial, unsigned long last) {
+inline std::pair<unsigned long, unsigned long> chosen_seeds(unsigned long last) {
   unsigned long first = 1;
   const char* const chosen = std::getenv("SEEDS");
   if (chosen != nullptr && std::sscanf(chosen, "%lu-%lu", &first, &last) == 1) last = first;
+  return {first, last};
+}
+
+void expect_every_rule_kept(const auto& run_trial, unsigned long seeds) {
+  const auto [first, last] = chosen_seeds(seeds);
   std::size_t operations = 0;
   std::uint64_t fingerprint = 0;
   for (unsigned long seed = first; seed <= last; ++seed) {
@@ -26,7 +31,7 @@ void expect_every_rule_kept(const auto& run_trial, unsigned long last) {
   // A change that is meant to alter no behaviour must leave this line as it is.
   fmt::print("{} operations, fingerprint {:016x}\n", operations, fingerprint);
   for (const auto& [probe, visits] : probes())
-    EXPECT_TRUE(visits > 0 || chosen != nullptr) << "never reached: " << probe;
+    EXPECT_TRUE(visits > 0 || std::getenv("SEEDS") != nullptr) << "never reached: " << probe;
 }
 
 void expect_exact_replay(const auto& run_trial) {

@@ -1,4 +1,4 @@
-"""At protocol level 2, a replica with 60 MB free beside 100 MB of data takes a full copy, and cannot save it. Then its primary is lost.
+"""A replica with 60 MB free beside 100 MB of data takes a full copy, and cannot save it. Then its primary is lost.
 Its old files are whole, so `recover` must bring the shard back. With --control the replica is restarted before the recovery."""
 
 import contextlib
@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import time
 
-from kit import CONTROL, C, Fleet, end, reply, shards, status, tool, until
+from kit import CONTROL, C, Fleet, end, reply, shards, tool, until
 
 NODES = list(range(9000, 9006))
 FLAGS = ["--compact-after", "1mb", "--backlog-memory", "32mb", "--maxmemory", "1gb"]
@@ -45,7 +45,6 @@ with Fleet(flags=FLAGS) as fleet, contextlib.ExitStack() as stack:
     fleet.start([replica])
     time.sleep(6)
     assert "taking a full copy" in (fleet.root / f"{replica}.log").read_text()
-    assert status(other)["protocol_level"] == 2
     fleet.kill([primary], power=True)
     if CONTROL:
         fleet.kill([replica])

@@ -1,4 +1,5 @@
 // SEEDS=FIRST-LAST chooses the seeds of KeepEveryRule, and with one seed it prints a trace.
+// It also chooses the seeds in which one gateway replaces the other.
 #include "sim/gateway/floods.h"
 #include "sim/gateway/scenarios.h"
 #include "sim/seed_tests.h"
@@ -29,7 +30,8 @@ TEST(Gateways, KeepOrderThoughNodesLoseIt) {
 }
 
 TEST(Gateways, KeepEveryRuleWhileOneReplacesTheOther) {
-  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
+  const auto [first, last] = chosen_seeds(150);
+  for (std::uint64_t seed = first; seed <= last; ++seed) {
     const std::optional<Violation> violation = run_trial(seed, Detail::kSilent, true, true).violation;
     EXPECT_FALSE(violation) << "seed " << seed << ": " << violation->kind << ": " << violation->detail;
   }
