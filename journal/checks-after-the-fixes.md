@@ -53,7 +53,7 @@ and its longest wait for a write was 25 ms. The README's first commands, the ins
 
 ## What the fixes cost together
 
-[Performance](../docs/dev/performance.md#beside-020) has the figures. A whole run took 90 s of processor time (86 to 95), where 1ca9f06 took 88 (85 to 88).
+In three alternating runs of 1ca9f06 and e6af292, a write's p99 at 11,000 ops/s went from 1.58 ms (1.46 to 1.68) to 2.24 (2.03 to 2.43). The flat-out rate went from 75,000 (57,000 to 92,000) to 64,000 (57,000 to 73,000), and that of 40 KB writes from 8,800 to 7,600. A whole run took 90 s of processor time (86 to 95), where 1ca9f06 took 88 (85 to 88).
 
 ## Failures of the full CI on the way
 

@@ -71,7 +71,7 @@ from empty, and 94 and 102 s to replay the same data from a log. The loading thr
 
 On the busy machine the first two took the thread's time for 0.8 GB from 1.7 s (1.2-2.0) to 1.1 (1.0-1.4), in six alternating runs. On an idle machine, three
 alternating runs of 2c21f90 and 3283e38 with 1.5 GB were less clear: 4.2 s (3.4-4.4) against 3.6 (3.0-4.4) from empty, and 4.6 (4.2-4.6) against 4.2 (3.9-4.8) from a log.
-Those ranges overlap, so the gain is likely and not proven. [Scale](../docs/dev/scale.md#one-large-shard) has the current figures.
+Those ranges overlap, so the gain is likely and not proven. [Performance](../docs/dev/performance.md#one-large-shard) has the current figures.
 
 A large shard's p99 starts high and falls: in one run from 1.0 ms just after the load to 0.4 ms six minutes later, though the machine also grew
 quieter. A new primary's profile shows it sorting map cells as each is first searched. That was left as it is.

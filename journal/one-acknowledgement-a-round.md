@@ -55,7 +55,7 @@ A longer rest is the only lever that was found, and p50 is already at 1 ms. The 
 
 ## Against the aims
 
-Measured at c6525e2; [the manual](../docs/dev/performance.md) has the method and the rows. The earlier figures are from another run, so only the ratios compare, and those to about a tenth.
+Measured at c6525e2; `docs/dev/performance.md` at e32306d6 has the method and the rows. The earlier figures are from another run, so only the ratios compare, and those to about a tenth.
 
 | Aim | At 6462d8b | Now | |
 | --- | --- | --- | --- |
