@@ -44,7 +44,7 @@ All rows ran under 11,000 checked ops/s with varied values. The targets were for
 | One gateway before 24 shards, as a share of the direct rate | 0.8 | 0.56 to 0.59 (before 55b1dd88) | **Missed.** The gateway's [one main thread](io-threads.md) takes 3.5 µs for each request, and its I/O threads take cores from the nodes |
 | One hot shard, over Valkey with four I/O threads | 2 | 1.64, 2.04 and 2.05 (before 55b1dd88) | **Missed** in one run. Not traced |
 | What a gateway's writes cost the nodes, over direct ones | 1.15 | 0.70 to 1.01 (about 62628f81) | Met |
-| 2,000,000 ops/s and 60,000 connections through gateways, with racks killed, paused and cut off | No failed or repeated request | See [At scale](../docs/dev/scale.md) | |
+| 2,000,000 ops/s and 60,000 connections through gateways, with racks killed, paused and cut off | No failed or repeated request | None was repeated. 859 of 480 million timed out in ten kills and pauses, and 289,919 in five cuts (645bae76) | **Missed.** 286,419 were on one shard, whose [new primary was starved](real-machines-for-0.3.0.md#6-tollgates-peak-on-the-code-of-the-release). The 859 were on the hottest shard, with 49,000 ops/s. The rest is not traced |
 | Replacing a gateway | No error | None in two runs with 60,000 connections at 40,000 ops/s (before 55b1dd88) | Met at that rate. On nearly full cores, [some runs had timeouts](gateway-take-over.md) |
 
 ## Racks and zones
@@ -62,10 +62,10 @@ Figures are the worst shard's write outage for the prober, in the worst of five 
 | The same, paused | 0.3 s | 0.344 s (a0c52f33) | **Missed.** The gap with no fault was 0.248 s. Not traced further |
 | 1,540 nodes on real machines: killed; paused | 0.35; 0.4 s | 1.74; 1.73 s (b57b10e3). On other machines, 0.98; 0.66 s (a0c52f33) | **Missed.** Starved hosts' copies were dropped about ten times a second, and the [renewals of the roll](a-zones-loss-on-real-servers.md) that followed held up three of the ten faults. The rest is not traced |
 | The same, a zone | 0.6 s | 3.2, 3.0 and 7.9 s (b57b10e3) | **Missed.** [The survivors were a bare majority](a-zones-loss-on-real-servers.md), and lone copies waited for spares, probably of the lost zone. Both have cures that were not run at that size |
-| 540 nodes at 2,000,000 ops/s: killed; paused; cut off | 0.3; 0.4; 0.6 s | See [At scale](../docs/dev/scale.md) | |
+| 540 nodes at 2,000,000 ops/s: killed; paused; cut off | 0.3; 0.4; 0.6 s | 1.01; 1.24; 4.86 s (645bae76). With no fault, 0.2 to 0.5 s | **Missed,** and worse than the 0.48, 0.64 and 1.9 s of b6095a8 with direct clients on other machines. Copies on uneven hosts were dropped once a second, so shards were left with one copy. The worst cut is that starved primary |
 | After 2 s with no processor time | 0.3 s, with no false FAIL and no healthy copy dropped | 23 to 35 ms at 84 nodes (before 55b1dd88) | Met, at that size |
 | A failover after nodes have changed address | As any other | [0.3 s](bug-stale-names.md), in one run of 60 nodes (before e32306d6) | Met, at that size |
-| A further machine's loss after a zone's, with spares | 1 s | See [At scale](../docs/dev/scale.md) | |
+| A further machine's loss after a zone's, with spares | 1 s | 1.43 and 1.17 s at the peak, as the worst of all shards in the next 32 s (645bae76) | **Missed.** Shards that it did not touch stalled as long. Not traced |
 | The scorecard of sick machines | No row is worse | [64 of 450 rows are better, and at least 8 are worse](judging-health-from-one-table.md), in the simulator (before e32306d6) | **Missed.** Most of the extra drops come from the unchanged rule for silence. Not traced further |
 
 ## Fewer machines
