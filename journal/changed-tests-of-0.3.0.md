@@ -130,3 +130,39 @@ Another model tester, which wrote none of them, read the changes from d69c0a80 t
 ### Stricter
 
 - **The light loads beside three closed loops** (acf49f5c) only add requests and assertions. An empty `errors_by_cause` stands for no errors. They are still easier than the 2,000 requests a second of before, as is said above.
+
+## The changes after 8e134da7
+
+These came with the standby, clients' caches, the history and the search for rare failures. A model reviewer, which wrote none of them, read them up to 70298f7e. Every verdict comes from reading. No row of `models/check` was deleted.
+
+### Eased, and not restored
+
+- **The simulator's operator may recover a shard whose every log is doubted or damaged** (1e66e469). Plan 107 of those that once failed had begun to fail again, and the judge was changed where the product was not. A folder that was put back had caught up, and its node died before it sealed the folder again.
+  The rules let such a shard stay down, and no check of data is looser. But the old judge demanded that the shard come back by itself, so the known issues now list the gap.
+
+### Looser
+
+- **`test_a_recovery_is_recorded_and_a_look_is_not`** demands at least one record of the recovery, where it demanded exactly one. It would now miss a record that is made twice. That a look leaves none is now checked directly.
+- **`test_a_replica_answers_reads_and_redirects_the_rest`** has a `hold-time` of 60 s. It causes no fault, but it no longer shows that its large reads are answered within the default.
+- **The switch `B7_drained` was added to the product and removed again** (645bae76), because the drill did not catch it. The model still has it, but nothing in CI shows that a test would notice a promotion that does not wait for the last changes.
+
+### Wrong or outdated, and fairly replaced
+
+- **Loads with a fixed rate may pipeline eight requests.** That is another workload for many fault tests. The rate, timeout and assertions are the same, and more requests are in flight at a fault. Replies that take over 12 ms no longer fail those tests, which is no promise.
+- **The gateway's simulator** excuses a subscriber that was passed to the gateway which the trial then stops, and only that one. It also moves no slots out of an empty shard, which used to crash it.
+- **`test_a_failover_outlasts_chatter...`** deletes the history's file, since a restart no longer forgets. **The drills** do not spend their corruption on that file, so they pick among the same files as before.
+- **The test of a client that does not read** sends its first transaction again if that is refused. **The test of a migration's target** starts the tool through a second gateway. Their limits and assertions are the same.
+- **Several checks of a log** wait for their line.
+- **A gateway's `INFO`** must give the cluster's count of keys, **`HELLO`** must name `redis`, and **`MONITOR`** is not compared with a node's. Each follows an intended change.
+- **`models/standby.pml`** excuses the writes that a recovery took, of which its earlier rows have none. A new check guards the confirmed ones.
+- **Four unit tests of pairings** moved to `tests/sim/standby`, where each also has a broken switch. **The script of an unsaved full copy** no longer demands protocol level 2, which had kept it from any verdict.
+
+### Stricter
+
+- The tests of shedding have the default timers again, and the test of a moved folder no longer waits for its first seal.
+- The gateway's simulator no longer excuses the close of an unconfirmed subscriber at level 2.
+- The load of `test_an_outage_is_charged...` always keeps its rate.
+
+### The reviewer's own change
+
+The audit's judge allows a gateway's `INDOUBT` after 2 s in place of 30 s, if the reply says that the shard is down and a request for other shards was behind the write. [The check of the promises](promises-checked-for-0.3.0.md#what-was-wrong-in-the-check) says why.
