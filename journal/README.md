@@ -175,7 +175,7 @@ These say what was measured or found at one commit.
 | Kind | Entries |
 | --- | --- |
 | Measurements | [first-version](first-version.md), [targets-at-56c292e](targets-at-56c292e.md), [scale-at-56c292e](scale-at-56c292e.md), [the-peak-on-real-machines](the-peak-on-real-machines.md), [figures-in-the-manual](figures-in-the-manual.md), [targets-of-0.3.0](targets-of-0.3.0.md) |
-| Checks from outside | [independent-check-56c292e](independent-check-56c292e.md), [independent-check](independent-check.md), [checks-after-the-fixes](checks-after-the-fixes.md) |
+| Checks from outside | [independent-check-56c292e](independent-check-56c292e.md), [independent-check](independent-check.md), [checks-after-the-fixes](checks-after-the-fixes.md), [promises-checked-for-0.3.0](promises-checked-for-0.3.0.md) |
 | Sweeps of the simulator | [clusters-that-stayed-down](clusters-that-stayed-down.md), [seeds-that-did-not-recover](seeds-that-did-not-recover.md) |
 | Readings of the code | [assumptions-checked](assumptions-checked.md), [hunt-by-reading-commands](hunt-by-reading-commands.md), [hunt-by-reading-gateway](hunt-by-reading-gateway.md), [hunt-by-reading-io](hunt-by-reading-io.md), [hunt-by-reading-storage](hunt-by-reading-storage.md) |
 | [cost-of-the-disk-fixes](cost-of-the-disk-fixes.md) | What the fixes for full and hung disks cost |

@@ -14,7 +14,9 @@ from audit_wire import Failure, ask, serves
 SURVIVED = """kill kill_rack pause pause_rack stutter stutter_rack old_folder empty_folder corrupt_folder cut_folder
 hand_over terminate drain drain_rack rolling_restart forget reshard partition one_way partial partial_racks power_cut
 full_disk broken_disk stuck_disk vanish flicker slow_machine lossy_machine deposed stop_gateway
-stop_gateway_in_failover endless_script rotate_secret rotate_certificates clock_step""".split()
+stop_gateway_in_failover endless_script rotate_secret rotate_certificates clock_step long_pause kill_zone pause_zone
+cut_off_zone drain_zone kill_primary_zone flood_and_kill flood_and_reshard flood_gateway_and_kill flood_gateway_and_cut
+standby_faults lose_region""".split()
 
 
 class Faults:
@@ -112,6 +114,14 @@ class Faults:
         node = self._pick("primary")
         self.nodes.signal(signal.SIGSTOP, node)
         self._expect_writes()
+        self.nodes.signal(signal.SIGCONT, node)
+
+    def long_pause(self):
+        """Patient clients are still waiting at the old primary when it wakes."""
+        node, since = self._pick("primary"), time.monotonic()
+        self.nodes.signal(signal.SIGSTOP, node)
+        self._expect_writes()
+        time.sleep(since + 20 - time.monotonic())
         self.nodes.signal(signal.SIGCONT, node)
 
     def stutter(self):

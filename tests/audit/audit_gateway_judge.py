@@ -11,6 +11,11 @@ DOWN_TIME, HOLD_TIME, DOUBT_TIME = 2, 10, 30
 SLACK = 0.1
 
 
+def doubt_time(op):
+    """A write to a shard that is down is given up early if other shards' replies wait behind it."""
+    return DOWN_TIME if op.holds_up_others and " is down" in op.reply else DOUBT_TIME
+
+
 def check_gateway_errors(ops, hard_times, stops):
     """No request gets an error or loses its connection, but for the cases that the manual lists.
 
@@ -36,7 +41,7 @@ def check_gateway_errors(ops, hard_times, stops):
             yield f"gateway: an error in a fault that the shard survives: {op}"
         elif op.reply is None:
             yield f"gateway: no reply: {op}"
-        elif op.reply.startswith("INDOUBT") and op.end - op.start < DOUBT_TIME - SLACK:
+        elif op.reply.startswith("INDOUBT") and op.end - op.start < doubt_time(op) - SLACK:
             yield f"gateway: it gave up before its time: {op}"
         elif op.reply.startswith("TRYAGAIN"):
             place = bisect.bisect_left(ends.get((op.node, op.tag), []), op.start)

@@ -52,6 +52,7 @@ class Op:
     fence: list | None = None
     synced: bool = False  # WAITAOF covered it
     turn: tuple | None = None  # its pipeline's two marks, and its place there
+    holds_up_others: bool = False  # a request for other shards is behind it in its pipeline
     era: int = 0  # of a lease
 
 

@@ -6,6 +6,7 @@ cut shuts the file system down without flushing its journal, so unsynced data, n
 
 import contextlib
 import fcntl
+import functools
 import os
 import shutil
 import signal
@@ -32,16 +33,20 @@ def enter_private_namespaces():
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
 
 
+@functools.cache
+def lay_network():
+    """Once, since the machines of every cluster share the bridge."""
+    run("""mount -t tmpfs tmpfs /run; ip link set lo up
+        ip link add name hub type bridge; ip address add 10.9.0.254/24 dev hub; ip link set hub up
+        nft add table bridge faults; nft 'add chain bridge faults cuts { type filter hook forward priority 0; }'
+        ip link add name late type veth peer name late-hub; ip link set late up; ip link set late-hub master hub up""")
+
+
 class Machines(Nodes):
     own_host = "10.9.0.254"
 
     def __enter__(self):
-        run("""mount -t tmpfs tmpfs /run; ip link set lo up
-            ip link add name hub type bridge; ip address add 10.9.0.254/24 dev hub; ip link set hub up
-            nft add table bridge faults; nft 'add chain bridge faults cuts { type filter hook forward priority 0; }'""")
-        run(
-            "ip link add name late type veth peer name late-hub; ip link set late up; ip link set late-hub master hub up"
-        )
+        lay_network()
         run(f"cc -O2 -shared -fPIC -o {self.folder}/clock.so {Path(__file__).with_name('audit_clock.c')}")
         for node in self.addresses + self.gateways:
             name = self.name(node)
@@ -62,8 +67,12 @@ class Machines(Nodes):
     def home(self, node):
         return self.folder / self.name(node) / "data"
 
+    def enter(self, node):
+        """The words that run a program on this node's machine."""
+        return ["nsenter", f"--net=/run/netns/{self.name(node)}"]
+
     def command(self, node):
-        enter = ["nsenter", f"--net=/run/netns/{self.name(node)}", "env"]
+        enter = [*self.enter(node), "env"]
         enter += [f"LD_PRELOAD={self.folder.resolve()}/clock.so", f"AUDIT_CLOCK={self._clock(node)}"]
         if node in self.gateways:
             return [*enter, *super().command(node)]
@@ -150,9 +159,18 @@ class Machines(Nodes):
         """Or a power cut would bring back a file that was deleted."""
         run(f"sync {path}")
 
-    def remount(self, node):
+    def save_disk(self, node):
+        """Takes a snapshot of the whole disk, to which `remount` can roll it back."""
+        disk = self.home(node).parent
+        with self.frozen([node]):
+            run(f"cp --sparse=always {disk}.img {disk}.snapshot")
+
+    def remount(self, node, roll_back=False):
         unmount = ["umount", "--quiet", self.home(node).parent]
         wait_for(lambda: subprocess.run(unmount, stderr=subprocess.DEVNULL).returncode == 0, "unmount", 30)
+        if roll_back:
+            disk = self.home(node).parent
+            os.replace(f"{disk}.snapshot", f"{disk}.img")
         self._mount(node)
 
     def _mount(self, node):

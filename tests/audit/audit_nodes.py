@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit_wire import admin, ask
+from audit_wire import admin, admin_each, ask
 
 QUORATE = os.environ.get("QUORATE", str(Path(__file__).parents[2] / "build" / "quorate"))
 
@@ -18,8 +18,8 @@ def say(text):
     print(time.strftime("%H:%M:%S", time.gmtime()), f"{time.monotonic():.2f}", text, flush=True)
 
 
-def tool(*words):
-    done = subprocess.run([QUORATE, *map(str, words)], capture_output=True, text=True, timeout=300)
+def tool(*words, enter=()):
+    done = subprocess.run([*enter, QUORATE, *map(str, words)], capture_output=True, text=True, timeout=300)
     assert done.returncode == 0, f"quorate {words} failed: {done.stdout[-1500:]}{done.stderr}"
 
 
@@ -42,9 +42,9 @@ def wait_for(condition, what, seconds, pause=0.05):
 
 def at_full_strength(addresses):
     """The cluster's status, if every node is ready and sees every shard whole."""
-    views = [admin(address, "STATUS") for address in addresses]
+    views = admin_each(addresses, "STATUS")
     whole = all(view["state"] == "ok" and not view["reshard"] for view in views)
-    nodes = [admin(address, "NODE") for address in addresses]
+    nodes = admin_each(addresses, "NODE")
     if not whole or not all(node["ready"] for node in nodes):
         return None
     # For a moment after nodes are emptied, every view may still count on their old selves.
@@ -140,17 +140,19 @@ class Nodes:
             if certificate := os.environ.get("QUORATE_TLS_CERT_FILE"):
                 command += ["--listen-cert-file", certificate]
                 command += ["--listen-key-file", os.environ["QUORATE_TLS_KEY_FILE"]]
-            return command
+            return command + [f"--{s}" for s in self.settings if s.startswith("io-threads")]
         command = [self.executable, "node", "--dir", self.home(node), "--bind", host, "--port", port]
         command += [
-            "--rack",
-            self.rack(node),
+            *self.labels(node),
             "--host",
             self.name(node),
             "--cluster-secret-file",
             self.secret,
         ]
         return command + ["--join", ",".join(self.addresses[:3]), *(f"--{s}" for s in self.settings)]
+
+    def labels(self, node):
+        return ["--rack", self.rack(node)]
 
     def rack(self, node):
         return f"r{self.addresses.index(node) % 3}"

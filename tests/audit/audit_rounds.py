@@ -19,7 +19,7 @@ from audit_nodes import Nodes, at_full_strength, await_equal_copies, say, succee
 from audit_queue import check_queue
 from audit_sequence import reference
 from audit_traffic import Traffic
-from audit_wire import Client, admin, ask, serves
+from audit_wire import Client, admin, admin_each, ask, serves
 
 TOKEN_KINDS = (*GROWING, "mixed")
 
@@ -100,6 +100,8 @@ def recover(addresses):
 class Rounds:
     """Uses four local ports from `port` on, for a Redis server and a cluster that takes backups."""
 
+    kind_of_load = Traffic
+
     def __init__(self, addresses, folder, port, clock_error=0.05, replay=True, **load_options):
         self.replay, self.stuck, self.keep_records = replay, False, False
         self.addresses, self.folder, self.port, self.clock_error = addresses, folder, port, clock_error
@@ -107,7 +109,7 @@ class Rounds:
         self.findings, self.totals, self.kept, self.deleted, self.decisions = [], Counter(), [], [], set()
 
     def begin(self):
-        self.load, self.backup_start = Traffic(self.addresses, **self.load_options), None
+        self.load, self.backup_start = self.kind_of_load(self.addresses, **self.load_options), None
         self.load.start(load_scripts=not self.kept)
         return self.load
 
@@ -117,8 +119,8 @@ class Rounds:
 
     def count_votes(self):
         """Each decision that a node logs lists a majority of the seats."""
-        for address in self.addresses:
-            for event in admin(address, "EVENTS"):
+        for address, events in zip(self.addresses, admin_each(self.addresses, "EVENTS")):
+            for event in events:
                 if event.get("seats") and (address, event["time_us"]) not in self.decisions:
                     self.decisions.add((address, event["time_us"]))
                     self.totals[f"{event['kind']} votes"] += 1

@@ -135,6 +135,7 @@ class Traffic(Load):
         node, replies = client.label, client.send(commands)
         for index, (op, place) in enumerate(zip(ops, places)):
             op.turn, reply = (id(ops), ops[0].start, index), replies and replies[place]
+            op.holds_up_others = any(command[0] == "UNLINK" for command in commands[place:])
             if replies and reply is None:  # Its WATCH was lost.
                 op.end, op.node, op.outcome = time.monotonic(), node, "refused"
                 self.ops.append(op)

@@ -10,9 +10,10 @@ import random
 import socket
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-REFUSALS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "LOADING", "OOM", "EXECABORT")
+REFUSALS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "LOADING", "OOM", "EXECABORT", "STANDBY")
 
 
 class Failure(str):
@@ -119,6 +120,11 @@ def admin(address, verb, timeout=10):
     return json.loads(answer)
 
 
+def admin_each(addresses, verb):
+    with ThreadPoolExecutor(32) as pool:
+        return list(pool.map(lambda address: admin(address, verb), addresses))
+
+
 class Label(str):
     """The way and address of a request. `linked` is when its connection was made."""
 
@@ -126,7 +132,10 @@ class Label(str):
 
 
 class Client:
-    """Talks to one slot. It stays with a node until that node redirects, refuses or fails."""
+    """Talks to one slot. It stays with a node until that node redirects, refuses or fails.
+
+    Any error makes it leave a node that is no longer among its `addresses`.
+    """
 
     greeting, protocol = (), 2
 
@@ -153,7 +162,7 @@ class Client:
             self.move()
             return None
         for reply in replies:
-            if isinstance(reply, Failure) and reply.refused:
+            if isinstance(reply, Failure) and (reply.refused or self.address not in self.addresses):
                 self.move(reply.split()[2] if reply.startswith("MOVED") else None)
                 break
         return replies
