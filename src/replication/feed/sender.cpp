@@ -10,6 +10,7 @@ namespace {
 
 // A feed's time never falls, so it stands still for as long as the clocks have been set back.
 constexpr Millis kLongestStepBack = 5000;
+constexpr const char* kBeyondHistory = "their shard's history does not reach the last change that was read";
 
 }  // namespace
 
@@ -54,6 +55,9 @@ void Sender::locate(const Part& part, const SlotSet& owned) {
   };
   if (part.via && !is_here(*part.via))
     return void(ready_.emplace_back(Loss{left, "a shard that had them has another history now"}));
+  // Such a cursor cannot be ordered against the landings, and one from before it would repeat old changes.
+  if (cursor.place.shard == view.shard && !is_here(cursor.place))
+    return void(ready_.emplace_back(Loss{left, kBeyondHistory}));
   for (const MarkIndex::Landing& landing : std::views::reverse(stream.marks.landings())) {
     const SlotSet landed = landing.slots & left;
     if (landed.empty() || (part.via && landing.at >= part.via->position.offset)) continue;
@@ -69,7 +73,7 @@ void Sender::locate(const Part& part, const SlotSet& owned) {
   if (left.empty()) return;
   if (is_here(cursor.place) && !cursor.departed)
     return start_at(cursor.place.position.offset, {left, cursor});
-  ready_.emplace_back(Loss{left, "their shard's history does not reach the last change that was read"});
+  ready_.emplace_back(Loss{left, kBeyondHistory});
 }
 
 // C5: the stream reads on across a recovery as if the writes that it dropped had never been acknowledged.
