@@ -13,3 +13,5 @@
 {"latency does not recover", "seed=800000799 scenario=sickness shards=5 nodes_per_host=2 node_timeout=400ms evict_after=1000ms slow_margin=2ms replace_after=1000ms perturbation=1152433321205194898 backlog_bytes=4000 compact_after_bytes=1048576 small_block_bytes=0 unsynced_bytes=2000 queued_piece_bytes=50 latency=1ms first_retransmit=200ms queue_stall=2ms link_window=200"},
 // A replica whose link flaps stays, soon after the other replica's did.
 {"latency does not recover", "seed=10581 scenario=sickness shards=1 first_retransmit=200ms"},
+// On a full network, a take-over is chosen after its candidate has been killed and has restarted.
+{"a shard stays down", "seed=9822000178 mix=congestion scenario=faults shards=4 spares=2 nodes_per_host=2 followed=true node_timeout=2000ms evict_after=1000ms slow_margin=2ms replace_after=1000ms rebalance_after=3000ms perturbation=9421585486527469692 rebuilds_per_host=1 large_roll=0 fault_gap=7243498us longest_fault=20000ms aims=true faults=cold_start:1,congest:6,forget:1,kill:5,readdress:1,skew_clock:1,terminate:2"},

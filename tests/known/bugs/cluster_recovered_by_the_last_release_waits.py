@@ -1,5 +1,5 @@
-"""The last release recovers one rack, which is then upgraded node by node. It must come back from a clean stop.
-In the control the present program recovers it."""
+"""0.2.0 recovers one rack, which is then upgraded node by node. It must come back from a clean stop.
+In the control the present program recovers it. It shows only if QUORATE_EARLIER is a build of 1ca9f06."""
 
 import subprocess
 import time

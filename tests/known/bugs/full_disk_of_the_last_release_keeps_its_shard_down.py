@@ -1,6 +1,7 @@
-"""A shard of the last release loses power. The disk of the copy with the longest log is full, and the nodes start on this release.
+"""A shard of 0.2.0 loses power. The disk of the copy with the longest log is full, and the nodes start on this release.
 
 The shard must serve. With --control that disk has room. It needs to mount tmpfs.
+It shows only if QUORATE_EARLIER is a build of 1ca9f06.
 """
 
 import contextlib

@@ -1,0 +1,6 @@
+"""In these seeds a gateway closes a subscriber that has missed nothing. A change of timing may move the bug to others."""
+
+from kit import judge_seeds
+
+SEEDS = {"KeepEveryRule": [2021, 900425, 901231], "KeepEveryRuleWhileOneReplacesTheOther": [2001]}
+judge_seeds("gateway_seeds", "a subscriber was closed for nothing", SEEDS)
