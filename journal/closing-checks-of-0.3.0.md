@@ -46,4 +46,4 @@ All 286 quick cases of the models behaved as expected, and so did 39 of the 41 d
 - The 33 tests of released files, of upgrades from the real 119f35b and of the operations page passed.
 - 119f35b wrote 1,230 fresh keys of every type, under both values of `ack-after`. Its stopped and killed folders and its backups were opened ten times in all, and none of 1,887 answers differed.
 - 21 nodes of 119f35b were upgraded three times at 10,000 operations a second, with another rack killed halfway each time. No write was lost and no read was stale. Gateways of both releases took 148,810 further writes with no error, and the worst outage was 0.51 s.
-- On f3304217, the README's commands worked in a fresh clone, except that `make test` was not tried. So did the pages on operations, backups, incidents and the standby, from the installed package with TLS. Plain signals stood in for systemd.
+- On 7529cfae, the README's commands worked in a fresh clone, except that `make test` was not tried. On 1e66e469, so did the pages on operations, backups, incidents and the standby, from the installed package with TLS. Plain signals stood in for systemd.
