@@ -116,7 +116,7 @@ The build was 645bae76. [The manual](../docs/dev/scale.md) has the figures. **It
 - **The history check failed the run with the cuts, on promise 5.** Shard 141's primary was cut off, and its replica led 0.23 s after the first suspicion. That replica's machine lost 32 to 42% of its time to other tenants, and its copies had often been dropped as slow.
   It acknowledged its first write after 4.1 s. It asked to be replaced only 20.6 s after it took over, which was 8.7 s after the shard had three copies again. The prober's longest gap was 4.9 s, the history's 15.8 s and a generator's 17.5 s.
   Why a node with two thirds of its processor was that slow is not traced. A successor's rank ignores its host's record, which is the first thing to mend. The 15.6 s of the fifth question may have been the same fault.
-- **The drops of slow copies did not stop.** There were 3 to 32 in the 10 to 20 s before each run's first fault. The worst shard of three kills in five had been left with one copy in that way. After the fill, six shards had two copies in one zone.
+- **The drops of slow copies did not stop.** There were 3 to 32 in the 10 to 20 s before each run's first fault. In three kills of five, a shard that had been left with one copy in that way stalled for about a second. After the fill, six shards had two copies in one zone.
 - **The figures are worse than those of b6095a8,** which took 0.48, 0.64 and 1.9 s at worst with direct clients, and 2.95 and 3.35 s for a kill and a cut through gateways. Those were other machines, with half the round trip and smaller racks, and that measure left out shards with one copy. No earlier build ran on these machines.
 - **The power cut had no history check,** since the observer was still checking the run before it. The generators read back 21 million keys.
 - **The large shards held 2.4 GB,** since four nodes share 16 GiB. One node for each large machine would have allowed 12 GB, as in the first question.
