@@ -150,7 +150,7 @@ bool a_shard_is_past_proof(const World& world) {
     const bool all_heard =
         std::ranges::all_of(record.in_sync, [&](const auto& member) { return is_heard_of(world, member); });
     return !world.records.can_come_back(record, world.always_synced() && all_heard) ||
-           ((!all_heard || world.records.all_doubted(record)) && world.records.is_in_doubt(record));
+           (!all_heard && world.records.is_in_doubt(record));
   });
 }
 

@@ -62,6 +62,7 @@ struct Plan {
   storage::Options storage{.ring_bytes = 16 << 10, .small_block_bytes = 2048, .prepared_bytes = 1024};
 
   std::uint64_t perturbation = 0;  // Unless zero, the seed from which a trial perturbs every timer.
+  unsigned timers_in_place = 0;    // So many of `kAddedTimers` do not draw last, as when this plan failed.
 
   unsigned keys_per_shard = 3;
   Duration command_gap = 40ms;  // The mean time between bursts of commands, for each shard.

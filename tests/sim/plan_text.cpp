@@ -38,6 +38,7 @@ void visit_fields(auto& plan, const auto& visit) {
   visit("rebalance_after", plan.cluster.timing.rebalance_after);
   visit("fresh_for", plan.replication.timing.fresh_for);
   visit("perturbation", plan.perturbation);
+  visit("timers_in_place", plan.timers_in_place);
 
   visit("rebuilds_per_host", plan.cluster.rebuilds_per_host);
   visit("large_roll", plan.cluster.large_roll);

@@ -129,16 +129,6 @@ void Records::damaged(NodeNumber node) {
   for (auto& [id, copy] : copies_) copy.damaged = copy.damaged || copy.node == node;
 }
 
-void Records::doubted(NodeNumber node) {
-  for (auto& [id, copy] : copies_) copy.doubted = copy.doubted || copy.node == node;
-}
-
-bool Records::all_doubted(const Record& record) const {
-  return std::ranges::all_of(record.in_sync, [&](const auto& member) {
-    return copy(member.copy).doubted || copy(member.copy).damaged;
-  });
-}
-
 void Records::voters_may_forget() {
   for (const auto& [shard, record] : newest_) forgettable_.insert(record.epoch);
 }

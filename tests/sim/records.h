@@ -20,7 +20,6 @@ class Records {
     bool lost_power = false;
     bool moved = false;    // Its node has taken a new address since.
     bool damaged = false;  // Its folder was emptied, corrupted or rolled back.
-    bool doubted = false;  // A later run has begun on a folder that does not match its seal (F3).
   };
 
   Records(Stage& stage, unsigned full_size) : stage_(stage), full_size_(full_size) {}
@@ -45,8 +44,6 @@ class Records {
   void lost_power(NodeNumber node);
   void moved(NodeNumber node);
   void damaged(NodeNumber node);
-  void doubted(NodeNumber node);
-  bool all_doubted(const cluster::Record& record) const;  // Or damaged.
   // So many voters have older folders that the next renewal may forget the latest records (R3).
   void voters_may_forget();
   const Copy& copy(CopyId id) const { return copies_.at(id); }

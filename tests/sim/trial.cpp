@@ -1,5 +1,10 @@
 #include "sim/trial.h"
 
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <span>
+
 #include "base/testing.h"
 #include "sim/clients.h"
 #include "sim/faults/faults.h"
@@ -23,11 +28,15 @@ constexpr Duration kRestLimit = 300s;
 constexpr Duration kOperatorWaits = 8s;
 constexpr unsigned kOperatorTries = 4;
 
+// Append each new timer here. Otherwise it shifts the other timers' draws, and no kept plan replays.
+constexpr std::array kAddedTimers{offsetof(cluster::Timing, favour_against_first)};
+
 Plan perturbed(Plan plan) {
   if (plan.perturbation == 0) return plan;
   Random random(plan.perturbation);
   perturb(random, plan.replication.timing);
-  perturb(random, plan.cluster.timing);
+  const std::size_t in_place = std::min<std::size_t>(plan.timers_in_place, kAddedTimers.size());
+  perturb(random, plan.cluster.timing, std::span(kAddedTimers).subspan(in_place));
   return plan;
 }
 

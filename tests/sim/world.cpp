@@ -115,8 +115,6 @@ void World::start(NodeNumber node) {
       move_folder(node);
     }
   }
-  if (machine.folder.seal.state && machine.folder.seal.match == cluster::FoundSeal::Match::kNo)
-    records.doubted(node);
   machine.powered = true;
   ++machine.starts;
   machine.disk_troubled_this_run = machine.disk_trouble != DiskTrouble::kNone;
