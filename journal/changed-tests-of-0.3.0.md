@@ -135,14 +135,14 @@ Another model tester, which wrote none of them, read the changes from d69c0a80 t
 
 These came with the standby, clients' caches, the history and the search for rare failures. A model reviewer, which wrote none of them, read them up to 70298f7e. Every verdict comes from reading. No row of `models/check` was deleted.
 
-### Eased, and not restored
+### Eased, and then restored
 
-- **The simulator's operator may recover a shard whose every log is doubted or damaged** (1e66e469). Plan 107 of those that once failed had begun to fail again, and the judge was changed where the product was not. A folder that was put back had caught up, and its node died before it sealed the folder again.
-  The rules let such a shard stay down, and no check of data is looser. But the old judge demanded that the shard come back by itself, so the known issues now list the gap.
+- **The simulator's operator was allowed to recover a shard whose every log is doubted or damaged** (1e66e469). Plan 107 of those that once failed had begun to fail again, and the judge was changed where the product was not. A folder that was put back had caught up, and its node died before it sealed the folder again.
+  The rules let such a shard stay down, and no check of data is looser. But the old judge demanded that the shard come back by itself, so the known issues now list the gap. The change has since been [reverted](rare-failures.md#a-folder-was-admitted-before-it-was-sealed-again), and the failing schedule is an open plan.
 
 ### Looser
 
-- **`test_a_recovery_is_recorded_and_a_look_is_not`** demands at least one record of the recovery, where it demanded exactly one. It would now miss a record that is made twice. That a look leaves none is now checked directly.
+- **`test_a_recovery_is_recorded_and_a_look_is_not`** demanded at least one record of the recovery for a while, and would have missed a record that is made twice. It is exact again: one record for the roll, and one more only if the shard was revived too. That a look leaves none is now checked directly.
 - **`test_a_replica_answers_reads_and_redirects_the_rest`** has a `hold-time` of 60 s. It causes no fault, but it no longer shows that its large reads are answered within the default.
 - **The switch `B7_drained` was added to the product and removed again** (645bae76), because the drill did not catch it. The model still has it, but nothing in CI shows that a test would notice a promotion that does not wait for the last changes.
 

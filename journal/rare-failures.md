@@ -119,4 +119,11 @@ In the seven remaining seeds that were traced, a renewal by a quicker voter came
   That does not help nodes that lack processor time: under ThreadSanitizer a primary with TLS takes 64% of a core at that rate, and four such tests still failed on crowded cores.
 - **Thirteen assertions read a log once.** A thread of its own writes the log, so they now wait for their lines.
 - **Three tests had a hold time that a request which must succeed could outlast.**
-- **The simulator's judge did not know that a doubted log proves nothing after a lost roll (F3).** One of the kept plans reached that case when the new timer for rival heirs shifted the draws that vary every timer, and 1,239 other timings of that plan did not.
+
+### A folder was admitted before it was sealed again
+
+The new timer for rival heirs shifted the draws with which the simulator varies every later timer. So the kept plans with a `perturbation` ran with other timers than those that they had failed with, and plan 107 failed anew. 1,239 other timings of that plan passed.
+A folder that was put back had caught up and been admitted, and its node was killed before it sealed the folder again. After a lost roll such a log proves nothing (F3), so the shard needed `recover`.
+
+The first answer was to let the simulated operator recover such a shard (1e66e469). That was wrong, since it eased a fault test for a gap in the product, and it is reverted.
+An added timer now draws after all the others, so the kept plans have their timers back. The gap is a known issue. Its plan is in `open_plans.inc`, where `timers_in_place=1` gives it the shifted draws, and it replays with the fingerprint of the first failure.

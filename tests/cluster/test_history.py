@@ -85,7 +85,10 @@ def test_a_recovery_is_recorded_and_a_look_is_not(make_cluster):
         node.kill()
     command = "recover", survivor.address, "--yes", *cluster.gone()
     wait_until(lambda: cluster.run(*command, check=False).returncode == 0, "the recovery")
-    assert any(text.startswith("started a recovery (user default") for text in texts(survivor, "recover"))
+    records = texts(survivor, "recover")
+    # The roll takes one recovery. The shard takes another only if the survivor had been dropped from it.
+    revivals = sum(text.startswith("an operator gave shard") for text in records)
+    assert sum(text.startswith("started a recovery (user default") for text in records) == 1 + revivals
 
 
 def test_odd_names_and_a_damaged_file_lose_no_other_record(make_cluster):
