@@ -16,4 +16,4 @@
 // A replica whose link flaps stays, soon after the other replica's did.
 {"latency does not recover", "seed=10581 scenario=sickness shards=1 first_retransmit=200ms"},
 // On a full network, a take-over is chosen after its candidate has been killed and has restarted.
-{"a shard stays down", "seed=9822000178 mix=congestion scenario=faults shards=4 spares=2 nodes_per_host=2 followed=true node_timeout=2000ms evict_after=1000ms slow_margin=2ms replace_after=1000ms rebalance_after=3000ms perturbation=9421585486527469692 rebuilds_per_host=1 large_roll=0 fault_gap=7243498us longest_fault=20000ms aims=true faults=cold_start:1,congest:6,forget:1,kill:5,readdress:1,skew_clock:1,terminate:2"},
+{"a shard stays down", "seed=9822000178 mix=congestion scenario=faults shards=4 spares=2 nodes_per_host=2 followed=true node_timeout=2000ms evict_after=1000ms slow_margin=2ms replace_after=1000ms rebalance_after=3000ms perturbation=9421585486527469692 timers_in_place=1 rebuilds_per_host=1 large_roll=0 fault_gap=7243498us longest_fault=20000ms aims=true faults=cold_start:1,congest:6,forget:1,kill:5,readdress:1,skew_clock:1,terminate:2"},
