@@ -116,4 +116,20 @@ The other side's addresses used to be those of the day on which `quorate standby
 ## An epoch that was too low
 
 A recovery of lost voters raises epochs to about 1.8 × 10¹⁵, by the clock. If the standby never hears of it, a forced promotion used to start at 10¹². It now starts above the clock too, at the price of 16-digit tokens.
-A source that was itself promoted by force adds its lift to a recovery's epoch, and so still gets ahead. Adding the clock's value to every forced generation would cover that, but would pass 2⁵³ at the fifth or sixth promotion. That case is a known issue.
+A source that was itself promoted by force adds its lift to a recovery's epoch, and so still gets ahead. Adding the clock's value to every forced generation would cover that, but would pass 2⁵³ at the fifth or sixth promotion. That case was left open at first: in its test, `FENCE` fell from 3.6 × 10¹⁵ to 1.8 × 10¹⁵.
+
+| Option | Outcome |
+| --- | --- |
+| Drop or lower the lift at a recovery | A forced generation leads the clock by 11 days, so tokens could fall at the recovery itself |
+| Start forced generations at 8 × 10¹⁵, above any clock's epoch | It needs no clock for a source that was never promoted. But it leaves room for only 1,000 forced promotions, and two sides that are both forced would always tie, where the clock now orders them unless an earlier forced generation still leads it |
+| Add the lift to the ballot number, and not to the epoch | Chosen. A recovery then adds 1.8 × 10¹¹, and no ballot number reaches the forced margin of 10¹². A move's target opens a ballot above the source's drop, so the shard's number is not needed to tell two owners apart |
+
+The clock now matters only for a source that was never promoted, and between two forced sides. The model has generations but no epochs, so it is unchanged.
+
+## A forced promotion that stopped both sides
+
+A model tester cut the regions off from each other, while the tool still reached both. For a second the standby looked close, so `--source-gone` began a planned promotion, stopped the source, and failed after 15 s without the last changes.
+A stopped source always counts as close, so each later run failed too. A hand-over that does not end in 2 s now leads to the same question and the same force as one that cannot begin.
+Skipping the hand-over altogether would be simpler, but would lose writes that a healthy source could have given.
+
+With the same cut a little earlier, the force worked, but both sides took writes. The tool now stops a source that it can reach. It does that last, so the step is the one that the source would take on meeting the new source.

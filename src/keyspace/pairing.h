@@ -29,6 +29,10 @@ struct Pairing {
   bool is_source() const { return role == Role::kSource; }
   bool is_standby() const { return role == Role::kStandby; }
   bool is_partial() const { return data == Data::kPartial; }
+  // What FENCE gives. A promoted slot counts ballots, so that no recovery can raise its tokens by 10^12.
+  std::uint64_t token(Epoch epoch, std::uint64_t ballot_number) const {
+    return lift == 0 ? epoch.value : lift + ballot_number;
+  }
 
   Side peer;
   Role role = Role::kSource;
@@ -37,7 +41,7 @@ struct Pairing {
   Generation generation;         // Of the promotion from which its data comes.
   Generation handed;             // The last that it took with all of its peer's writes,
   feed::Cursor handed_at;        // and its own place then.
-  std::uint64_t lift = 0;        // What FENCE adds to the shard's epoch.
+  std::uint64_t lift = 0;        // Zero until its first promotion.
   std::uint64_t peer_token = 0;  // Roughly the highest fencing token of its peer.
   bool halted = false;  // A standby's. Its source has been recovered, and may lack some of its writes (B9).
   feed::Lineage accepted;  // An operator has set its data aside, so a copy from this lineage may replace it.

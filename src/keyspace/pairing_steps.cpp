@@ -41,7 +41,8 @@ std::string_view take(Pairing& slot, const Step& step, const Scene& scene) {
   slot.data = Data::kPlaced;
   slot.halted = false;
   slot.generation = step.generation;
-  slot.lift = std::max(slot.lift + scene.epoch.value, step.generation.value) - scene.epoch.value;
+  slot.lift =
+      std::max(slot.token(scene.epoch, scene.ballot_number), step.generation.value) - scene.ballot_number;
   return {};
 }
 

@@ -79,6 +79,7 @@ struct Receipt {
 // The shard at which a step runs.
 struct Scene {
   Epoch epoch;
+  std::uint64_t ballot_number = 0;  // Of that epoch.
   feed::Cursor end;
   bool is_empty = false;
 };

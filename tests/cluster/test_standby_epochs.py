@@ -1,11 +1,20 @@
 """Fencing tokens across a forced promotion."""
 
+import pytest
 from harness import wait_until
 
 
-def test_a_standby_passes_the_epoch_of_a_recovery_that_it_never_heard_of(make_cluster):
+@pytest.mark.parametrize("forced_before", [False, True])
+def test_a_standby_passes_the_epoch_of_a_recovery_that_it_never_heard_of(make_cluster, folder, forced_before):
     source, standby = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
-    standby.run("standby", standby.address, "--of", source.address)
+    if forced_before:
+        source.run("standby", source.address, "--of", standby.address)
+        standby.kill()
+        source.run("promote", source.address, "--source-gone", "--yes")
+        standby.start()
+        wait_until(lambda: standby.nodes[0].info().get("standby_role") == "stopped", "the old source to stop")
+    standby.run("standby", standby.address, "--of", source.address, "--set-aside", folder / "aside")
+    _, first = source.call("FENCE", "a")
     standby.kill()
     survivor, *lost = source.nodes
     source.kill(lost)
@@ -16,6 +25,7 @@ def test_a_standby_passes_the_epoch_of_a_recovery_that_it_never_heard_of(make_cl
         return fence and fence[1] > 10**15 and fence[1]
 
     token = wait_until(recovered, "an epoch by the clock")
+    assert token > first
     source.kill()
     standby.start()
     wait_until(lambda: standby.nodes[0].info().get("standby_role"), "the standby to lead its shard")

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "cluster/state/record.h"
 #include "node/commands/families.h"
 #include "node/commands/topology.h"
 #include "node/folder.h"
@@ -157,8 +158,9 @@ void fence(Call& call) {
   const auto& parts = cluster_parts(call);
   call.reply.array(2);
   call.reply.bulk(parts.folder.id().hex());
-  call.reply.integer(
-      static_cast<std::int64_t>(parts.replica.view()->epoch.value + call.db.pairings().at(call.slot).lift));
+  const Epoch epoch = parts.replica.view()->epoch;
+  call.reply.integer(static_cast<std::int64_t>(
+      call.db.pairings().at(call.slot).token(epoch, cluster::ballot_number_of(epoch))));
 }
 
 constexpr Group kClusterGroup = Group::kCluster;

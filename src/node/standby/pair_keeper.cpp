@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/state/record.h"
 #include "commands/parts.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
@@ -154,8 +155,10 @@ std::string_view PairKeeper::take(const Step& step) {
   follow_view();
   const replication::Withheld& held = parts_.data.holds().withheld();
   const cluster::Routing& routing = parts_.service.router.routing();
+  const Epoch epoch = parts_.replica.view()->epoch;
   const Scene scene{
-      parts_.replica.view()->epoch,
+      epoch,
+      cluster::ballot_number_of(epoch),
       {.cluster = routing.cluster, .place = {shard_, parts_.replica.end()}, .recoveries = routing.recoveries},
       parts_.data.counts().keys == 0 && ((held.restoring | held.migrating) & slots_).empty()};
   Pairings pairings = pairings_;
@@ -281,8 +284,10 @@ Report PairKeeper::report() {
   if (slots_.contains(0)) report.own_nodes = contacts_in(routing);
   report.pairings.take(pairings_, slots_);
   report.cursors.take(keyspace::cursors_in(parts_.data.store()), slots_);
+  const Epoch epoch = parts_.replica.view()->epoch;
+  report.token = epoch.value;
   for (const auto& row : pairings_.of(slots_))
-    report.token = std::max(report.token, parts_.replica.view()->epoch.value + row.value.lift);
+    report.token = std::max(report.token, row.value.token(epoch, cluster::ballot_number_of(epoch)));
   if (const std::optional<Summary> shown = summary(); shown && shown->lag)
     report.lag_ms = to_millis(*shown->lag);
   return report;

@@ -11,8 +11,9 @@ namespace {
 
 constexpr Duration kMostLagToBegin = 1s;
 constexpr Duration kPatienceWithGoneSource = 1s;
+constexpr Duration kPatienceBeforeForce = 2 * kMostLagToBegin;  // With a hand-over that has begun.
 constexpr Duration kSurveyAgainAfter = 5ms;
-// How far a generation is above the tokens that are known: by 10,000 ballots, or by 100 cold renewals.
+// How far a generation is above the tokens that are known. The forced margin is above every ballot number.
 constexpr std::uint64_t kPlannedMargin = 100'000'000;
 constexpr std::uint64_t kForcedMargin = 1'000'000'000'000;
 
@@ -44,9 +45,11 @@ class PlannedPromotion {
       own_ = target_.survey();
       if (own_.any(&Pairing::halted))
         throw client::Error("it was recovered, so each cluster may have writes that the other lacks");
+      other_answered_ = false;
       theirs_ = other_.survey(patience);
       if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side && !slot.peer_retired; }))
         throw client::Error(fmt::format("{} is not paired with this cluster", other_.address().text()));
+      other_answered_ = true;
       const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
                             !theirs_.any(&Pairing::is_source);
       if (is_close && lacking(own_, theirs_, SlotSet::all()).empty()) return;
@@ -56,20 +59,23 @@ class PlannedPromotion {
 
   bool is_done() const { return own_.all(&Pairing::is_source) && !theirs_.any(&Pairing::is_source); }
 
-  void stop_and_drain() {
+  // Whether the other side answered prepare(), and is paired with the target.
+  bool other_answered() const { return other_answered_; }
+
+  void stop_and_drain(Duration patience) {
     do {
       generation_ = generation_for(own_.side, theirs_.side,
                                    std::max(highest_known(own_), highest_known(theirs_)) + kPlannedMargin);
       own_ = target_.take({Step::Kind::kStop, own_.side, theirs_.side, generation_});
       stopped_at_ = std::min(stopped_at_, os::now());
-      theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_});
+      theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_}, patience);
     } while (theirs_.token >= generation_.value);
-    for (const Instant deadline = os::now() + Region::kPatience;
-         !lacking(own_, theirs_, theirs_.drained).empty(); std::this_thread::sleep_for(kSurveyAgainAfter)) {
+    for (const Instant deadline = os::now() + patience; !lacking(own_, theirs_, theirs_.drained).empty();
+         std::this_thread::sleep_for(kSurveyAgainAfter)) {
       if (os::now() > deadline) throw client::Error("the last changes have not arrived");
       // A slot that was stopped may have begun to follow since.
       if (!own_.all(&Pairing::is_standby)) own_ = target_.survey();
-      theirs_ = other_.survey();
+      theirs_ = other_.survey(patience);
     }
   }
 
@@ -84,9 +90,22 @@ class PlannedPromotion {
   Survey own_, theirs_;
   Generation generation_;
   Instant stopped_at_ = kNever;
+  bool other_answered_ = false;
 };
 
-void force(Region& target, const Survey& own) {
+void describe_loss(const Survey& own, const client::Error& error) {
+  fmt::print("The source cannot hand over: {}\n", error.what());
+  if (own.lag_ms) fmt::print("This cluster has every write from before {} ms ago.\n", *own.lag_ms);
+  const SlotSet emptied =
+      own.pairings.where([](const Pairing& slot) { return slot.data == Pairing::Data::kEmptied; });
+  if (!emptied.empty())
+    fmt::print("A recovery emptied slots {} here, so they lack even their confirmed writes.\n",
+               emptied.text());
+}
+
+// `other` is null unless this tool reaches the other side. The tool then tells it what the target would.
+void force(Region& target, Region* other) {
+  const Survey own = target.survey();
   const Side peer = own.highest(&Pairing::peer);
   // A recovery of the other side's voters, of which this side may not have heard, sets its epochs by the
   // clock.
@@ -94,10 +113,19 @@ void force(Region& target, const Survey& own) {
   const Generation generation = generation_for(own.side, peer, highest + kForcedMargin);
   target.take({Step::Kind::kStop, own.side, peer, generation});
   target.take({Step::Kind::kSeize, own.side, peer, generation});
+  std::string_view fate = "stops as soon as it reaches this one";
+  if (other != nullptr) {
+    try {
+      other->take({Step::Kind::kStop, peer, own.side, generation}, kPatienceWithGoneSource);
+      fate = "has stopped. Wait until it reaches this one";
+    } catch (const client::Error& error) {
+      fmt::print("The old source could not be told: {}\n", error.what());
+    }
+  }
   fmt::print(
-      "{0} is now the source. The old source stops as soon as it reaches this one.\n"
+      "{0} is now the source. The old source {1}.\n"
       "Then turn it round with: quorate standby OLD:PORT --of {0}\n",
-      target.address().text());
+      target.address().text(), fate);
 }
 
 }  // namespace
@@ -113,6 +141,11 @@ void promote(Region& target, const client::Access& other_access,
 
   std::optional<Region> other;
   std::optional<PlannedPromotion> planned;
+  const auto force_after = [&](const client::Error& error) {
+    describe_loss(target.survey(), error);
+    confirm_force("Writes that WAITSTANDBY did not confirm may be lost.");
+    force(target, planned && planned->other_answered() ? &other.value() : nullptr);
+  };
   try {
     planned.emplace(target, other.emplace(own.peer_nodes, other_access))
         .prepare(confirm_force ? kPatienceWithGoneSource : Region::kPatience);
@@ -124,19 +157,18 @@ void promote(Region& target, const client::Access& other_access,
                                            error.what(),
                                            error.lasting ? "" : ". If it is gone, add --source-gone"));
     }
-    fmt::print("The source cannot hand over: {}\n", error.what());
-    if (own.lag_ms) fmt::print("This cluster has every write from before {} ms ago.\n", *own.lag_ms);
-    const SlotSet emptied =
-        own.pairings.where([](const Pairing& slot) { return slot.data == Pairing::Data::kEmptied; });
-    if (!emptied.empty())
-      fmt::print("A recovery emptied slots {} here, so they lack even their confirmed writes.\n",
-                 emptied.text());
-    confirm_force("Writes that WAITSTANDBY did not confirm may be lost.");
-    return force(target, target.survey());
+    return force_after(error);
   }
   if (planned->is_done()) return fmt::print("{} is the source already.\n", name);
   try {
-    planned->stop_and_drain();
+    try {
+      planned->stop_and_drain(confirm_force ? kPatienceBeforeForce : Region::kPatience);
+    } catch (const client::Error& error) {
+      if (!confirm_force || error.lasting) throw;
+      fmt::print("The source's writes may have stopped. To resume them instead, run: quorate promote {}\n",
+                 other->address().text());
+      return force_after(error);
+    }
     const Duration stop = planned->take();
     fmt::print("{} is now the source, and {} its standby. Writes stopped for {} ms.\n", name,
                other->address().text(), to_millis(stop));

@@ -10,7 +10,9 @@ class PairingSteps : public testing::Test {
   static constexpr Side kOwn{1}, kPeer{3};
 
   bool takes(Step::Kind kind, std::uint64_t generation) {
-    return take_step(slot, {kind, kOwn, kPeer, Generation(generation)}, {.epoch = Epoch(10)}).empty();
+    return take_step(slot, {kind, kOwn, kPeer, Generation(generation)},
+                     {.epoch = Epoch(10), .ballot_number = 10})
+        .empty();
   }
   bool is_promoted(Step::Kind kind, std::uint64_t generation) {
     return takes(Step::Kind::kStop, generation) && takes(kind, generation);
@@ -26,6 +28,16 @@ TEST_F(PairingSteps, LateStepsDoNotUndoAPromotion) {
     takes(kind, 100);
   EXPECT_EQ(slot, promoted);
   EXPECT_EQ(slot.lift, 90U);
+}
+
+TEST_F(PairingSteps, APromotedSlotCountsBallotsFromItsGeneration) {
+  EXPECT_EQ(slot.token(Epoch(70'003), 7), 70'003U);
+  const Step seize{Step::Kind::kSeize, kOwn, kPeer, Generation(500'000)};
+  ASSERT_TRUE(takes(Step::Kind::kStop, seize.generation.value));
+  ASSERT_EQ(take_step(slot, seize, {.epoch = Epoch(70'003), .ballot_number = 7}), "");
+  EXPECT_EQ(slot.token(Epoch(70'003), 7), 500'000U);
+  EXPECT_EQ(slot.token(Epoch(80'001), 8), 500'001U);
+  EXPECT_GT(paired_again(slot, true).token(Epoch(90'001), 9), 500'001U);
 }
 
 TEST_F(PairingSteps, PartOfAFirstCopyIsNeverPromoted) {
