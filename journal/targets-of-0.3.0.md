@@ -8,7 +8,7 @@ Each result names its build. A build marked "about" is the commit that recorded 
 | Measure | Target | Result | Outcome, and the cause of a miss |
 | --- | --- | --- | --- |
 | A cold build's processor time | 15 minutes | 24.9 minutes, in 95 s (70298f7e). It was [14.0 minutes](groundwork-of-0.3.0.md), in 60 s (about 01a45114) | **Missed.** The code has grown since, and the two machines may differ. Not traced |
-| CI | Under 20 minutes | 19.0 minutes (e32306d6) | Met |
+| CI | Under 20 minutes | 25.4 minutes beside other work (645bae76), and 19.0 on a quiet machine before the last features (e32306d6) | **Missed.** The standby, caching and the history added tests, and each runs three times |
 | The operator's pages, without the command reference | 25,000 words | 28,600 by `wc -w`, which also counts the bars of tables (b4ed5661). They had 21,000 at 01a45114 | **Missed.** The release's features were described after the cut |
 
 ## Full-size shards
