@@ -8,8 +8,8 @@
 
 #include "commands/arguments.h"
 #include "commands/keys/digest.h"
-#include "os/text_file.h"
 #include "keyspace/pairing_steps.h"
+#include "os/text_file.h"
 #include "resp/refusals.h"
 
 namespace quorate::commands {
