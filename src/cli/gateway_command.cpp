@@ -43,9 +43,9 @@ void require(bool met, const std::string& otherwise) {
 }
 
 gateway::Settings settings_from(const GatewayOptions& options) {
-  client::Access access = client::Access::load(options.access);
+  const client::Access access = client::Access::load(options.access);
   gateway::Settings settings{.unix_socket = options.unix_socket,
-                             .tls_for_nodes = std::move(access.tls),
+                             .tls_for_nodes = access.credentials.tls(),
                              .io = options.io == "auto"    ? net::Io::kAuto
                                    : options.io == "epoll" ? net::Io::kEpoll
                                                            : net::Io::kUring};
@@ -62,9 +62,9 @@ gateway::Settings settings_from(const GatewayOptions& options) {
       core.seeds.push_back(client::parse_address(std::string(seed)));
   }
   require(!core.seeds.empty(), "--join names no node");
-  if (!access.password.empty()) core.user = access.user.empty() ? "default" : access.user;
-  core.password = access.password;
-  settings.password_file = access.password_file;
+  core.password = access.credentials.password();
+  if (!core.password.empty()) core.user = access.user.empty() ? "default" : access.user;
+  settings.password_file = access.credentials.password_file();
   core.seed = os::entropy();
   core.unix_millis = os::unix_micros() / 1000;
   core.version = QUORATE_VERSION;
@@ -78,9 +78,8 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   require(options.port != 0 || !options.unix_socket.empty(), "--port 0 needs --unix-socket");
   if (options.port != 0) settings.address = {options.bind, options.port};
   // It would open a cluster that has no password, and so listens on loopback, to other machines.
-  require(
-      !settings.address || os::Endpoint::resolve(*settings.address).loopback() || !access.password.empty(),
-      "a gateway that listens beyond loopback needs a cluster with a password: give --password-file");
+  require(!settings.address || os::Endpoint::resolve(*settings.address).loopback() || !core.password.empty(),
+          "a gateway that listens beyond loopback needs a cluster with a password: give --password-file");
   require(options.http_port != 0 || options.http_bind.empty(), "--http-bind needs --http-port");
   if (options.http_port != 0) {
     require(options.http_port != options.port, "--http-port must differ from --port");

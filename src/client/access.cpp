@@ -27,7 +27,7 @@ bool is_plain_gateway_here(const Address& address) try {
 
 Access Access::load(const AccessSettings& settings, const Address& first) {
   Access access = load(settings);
-  if (access.tls && is_plain_gateway_here(first)) access.plain_gateway = first;
+  if (access.credentials.tls() && is_plain_gateway_here(first)) access.plain_gateway = first;
   return access;
 }
 
@@ -38,16 +38,17 @@ Access Access::load(const AccessSettings& settings) {
   };
   Access access{.variable_prefix = settings.variable_prefix};
   access.user = or_environment(settings.user, "USER");
-  access.password_file = or_environment(settings.password_file, "PASSWORD_FILE");
-  access.password = access.password_file.empty() ? or_environment("", "PASSWORD")
-                                                 : os::read_secret_file(access.password_file);
   access.cluster_secret = {or_environment(settings.cluster_secret_file, "CLUSTER_SECRET_FILE"),
                            or_environment("", "CLUSTER_SECRET")};
 
   const std::string authority = or_environment(settings.tls_ca_file, "TLS_CA_FILE");
-  if (authority.empty()) return access;
-  access.tls.emplace(net::TlsFiles{or_environment(settings.tls_cert_file, "TLS_CERT_FILE"),
-                                   or_environment(settings.tls_key_file, "TLS_KEY_FILE"), authority});
+  std::optional<net::TlsContext> tls;
+  if (!authority.empty()) {
+    tls.emplace(net::TlsFiles{or_environment(settings.tls_cert_file, "TLS_CERT_FILE"),
+                              or_environment(settings.tls_key_file, "TLS_KEY_FILE"), authority});
+  }
+  access.credentials = {or_environment(settings.password_file, "PASSWORD_FILE"),
+                        or_environment("", "PASSWORD"), std::move(tls)};
   return access;
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/address.h"
-#include "net/tls.h"
+#include "client/credentials.h"
 
 namespace quorate::client {
 
@@ -40,13 +40,12 @@ struct Access {
 
   // A session for a new connection, whose certificate must name the node's host. Null without TLS.
   std::unique_ptr<net::TlsSession> secure(const Address& node) const {
+    const std::optional<net::TlsContext> tls = credentials.tls();
     return tls && node != plain_gateway ? tls->connect(node.host) : nullptr;
   }
 
   std::string user;
-  std::string password;
-  std::string password_file;  // That it came from, if any.
-  std::optional<net::TlsContext> tls;
+  Credentials credentials;
   // One on this machine that speaks TLS only to the nodes. What is sent to it does not leave the machine.
   std::optional<Address> plain_gateway;
   std::string variable_prefix = "QUORATE_";  // For hints.

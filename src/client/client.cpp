@@ -25,8 +25,9 @@ os::Fd connect(const Address& address, Duration timeout) try {
 }
 
 unsigned append_login(std::string& out, const Access& access) {
-  if (access.password.empty()) return 0;
-  resp::append_request(out, {"AUTH", access.user.empty() ? "default" : access.user.c_str(), access.password});
+  const std::string password = access.credentials.password();
+  if (password.empty()) return 0;
+  resp::append_request(out, {"AUTH", access.user.empty() ? "default" : access.user.c_str(), password});
   return 1;
 }
 
@@ -41,7 +42,7 @@ Client::Client(const Address& address, const Access& access, Duration timeout)
   // ones.
   constexpr linger kDiscardAtClose{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &kDiscardAtClose, sizeof kDiscardAtClose);
-  if (!access.password.empty()) log_in(access);
+  if (!access.credentials.password().empty()) log_in(access);
   if (!access.greeting.empty()) demand(access.greeting);
 }
 

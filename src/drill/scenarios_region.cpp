@@ -145,7 +145,8 @@ class RegionPair {
     const Region& standby = regions_[1 - source_];
     const std::string address = address_in(1 - source_);
     drill_.timeline.note("in the {}: quorate {} {} {}", standby.name, verb, address, fmt::join(options, " "));
-    std::vector<std::string> words = {verb, address, "--password-file", standby.fleet.access().password_file};
+    std::vector<std::string> words = {verb, address, "--password-file",
+                                      standby.fleet.access().credentials.password_file()};
     words.insert(words.end(), options.begin(), options.end());
     const std::filesystem::path log = drill_.fleet.plan().dir / fmt::format("{}-{}.log", verb, commands_++);
     const pid_t tool = standby.fleet.start_tool(words, log);

@@ -1,9 +1,11 @@
 #include "tools/admin/live_changes.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/login_lease.h"
@@ -238,6 +240,25 @@ void require_own_password(EveryNode& nodes, const std::string& name, const std::
       "that would lock out the password with which you logged in. Add the new one first, and log in with it");
 }
 
+// A rotation of the nodes' password may end with a reset. That step is about a password, so it must not
+// change a right unasked.
+void require_same_rights_in_rotation(const std::string& stored, const std::string& in_files) {
+  const auto parts_of = [](const std::string& rules) {
+    std::pair<std::set<std::string>, std::vector<std::string>> parts;
+    for (const absl::string_view rule : absl::StrSplit(rules, ' ', absl::SkipEmpty()))
+      rule[0] == '#' ? void(parts.first.emplace(rule)) : void(parts.second.emplace_back(rule));
+    return parts;
+  };
+  const auto [passwords, rights] = parts_of(split_removals(stored).second);
+  const auto [later_passwords, later_rights] = parts_of(in_files);
+  if (rights == later_rights || std::ranges::includes(later_passwords, passwords)) return;
+  throw std::runtime_error(fmt::format(
+      "besides removing a password, that would change the rights of default from '{}' to '{}'. Nothing was "
+      "changed. Remove the old password with --remove-password-file. After that, --reset changes only the "
+      "rights",
+      shown(absl::StrJoin(rights, " ")), shown(absl::StrJoin(later_rights, " "))));
+}
+
 // A node that the cluster counts on must not be left with a secret that the others no longer share.
 void take_step(EveryNode& nodes, const Command& command, std::string_view otherwise) {
   nodes.ask(command);
@@ -291,7 +312,8 @@ void share_user(EveryNode& nodes, const UserChange& change, const client::Access
   const std::string rules = change.kind == Kind::kApplyRules ? try_rules(nodes, change, before)
                                                              : try_action(nodes, change.name, action);
   if (change.name == (access.user.empty() ? "default" : access.user))
-    require_own_password(nodes, change.name, rules, access.password);
+    require_own_password(nodes, change.name, rules, access.credentials.password());
+  if (change.kind == Kind::kReset && change.name == "default") require_same_rights_in_rotation(before, rules);
   if (change.kind == Kind::kApplyRules) action = set_rules(rules);
   commit_user(nodes, climb(nodes, "ACL", change.name, known, action),
               fmt::format("User {} is {}", shown(change.name),

@@ -40,7 +40,8 @@ client::Access access_for(const LocalPlan& plan) {
                                                 .tls_ca_file = settings["tls-ca-file"],
                                                 .tls_cert_file = settings["tls-cert-file"],
                                                 .tls_key_file = settings["tls-key-file"]});
-  if (!absl::EqualsIgnoreCase(tls, "all") && !absl::EqualsIgnoreCase(tls, "clients")) access.tls.reset();
+  if (!absl::EqualsIgnoreCase(tls, "all") && !absl::EqualsIgnoreCase(tls, "clients"))
+    access.credentials = access.credentials.without_tls();
   return access;
 }
 

@@ -16,8 +16,8 @@ LocalGateway::LocalGateway(LocalCluster& cluster, const Address& address) {
   for (const LocalNode& node : cluster.nodes())
     command.insert(command.end(), {"--join", node.address.text()});
   for (const std::string& setting : cluster.plan().settings) {
-    const bool secure =
-        cluster.access().tls && setting.starts_with("tls-") && setting.find("-file=") != std::string::npos;
+    const bool secure = cluster.access().credentials.tls() && setting.starts_with("tls-") &&
+                        setting.find("-file=") != std::string::npos;
     if (secure || setting.starts_with("password-file=")) command.push_back("--" + setting);
   }
   const std::filesystem::path log = cluster.plan().dir / fmt::format("gateway-{}.log", address.port);

@@ -37,7 +37,10 @@ class Pulse {
         misses_ = 0;
       } else {
         // NOAUTH is an answer too, and the password may have changed since the cluster started.
-        client_.emplace(node.address, client::Access{.tls = access.tls}, 100ms).set_timeout(0s);
+        client_
+            .emplace(node.address, client::Access{.credentials = access.credentials.without_password()},
+                     100ms)
+            .set_timeout(0s);
         listening_ = true;
       }
       client_->queue({"PING"});
