@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -138,6 +139,13 @@ int run(int argc, const char* const* argv) {
     const absl::Cleanup flush = os::flush_log;
     if (!app.get_subcommands().empty()) return actions.at(app.get_subcommands().front())();
     fmt::print(stderr, "{}", app.help());
+    return 2;
+  } catch (const CLI::CallForHelp& asked) {
+    // The parser takes a word such as -hdel for -h and three more flags.
+    const bool meant = std::any_of(argv, argv + argc,
+                                   [](std::string_view word) { return word == "-h" || word == "--help"; });
+    if (meant) return app.exit(asked);
+    app.exit(CLI::ValidationError("an option that begins with -h is not known"));
     return 2;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;

@@ -1,5 +1,6 @@
 #include "commands/access/users.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,6 +19,9 @@ namespace {
 // The rules that each shorthand stands for.
 constexpr std::pair<std::string_view, std::string_view> kShorthands[] = {
     {"allkeys", "~*"}, {"allchannels", "&*"}, {"allcommands", "+@all"}, {"nocommands", "-@all"}};
+
+// Redis and Valkey save these with a user. Here every payload is checked, and there is one database.
+constexpr std::string_view kIdleRules[] = {"sanitize-payload", "skip-sanitize-payload", "alldbs"};
 
 // Each of these does for the whole cluster what the second does for one node, and needs the right to both.
 constexpr std::pair<std::string_view, std::string_view> kAlsoNeeds[] = {{"acl|share", "acl|setuser"},
@@ -108,6 +112,16 @@ std::uint64_t User::tag_of(std::string_view password) const {
 
 bool User::accepts_tag(std::uint64_t tag) const {
   return enabled && (any_password || std::ranges::count(password_hashes, tag, std::hash<std::string>()) > 0);
+}
+
+bool User::has_passwords_of(const User& other) const {
+  return any_password == other.any_password && password_hashes == other.password_hashes;
+}
+
+bool User::has_rights_of(const User& other) const {
+  return enabled == other.enabled && commands == other.commands &&
+         std::ranges::is_permutation(keys, other.keys) &&
+         std::ranges::is_permutation(channels, other.channels);
 }
 
 std::string User::describe_keys() const {
@@ -243,7 +257,7 @@ std::string_view Users::apply_rule(User& user, std::string_view rule) const {
     user.channels.clear();
   } else if (is_word(rule, "reset")) {
     user = User{.name = user.name, .commands = std::vector<bool>(user.commands.size())};
-  } else if (!is_word(rule, "sanitize-payload")) {
+  } else if (std::ranges::none_of(kIdleRules, [&](std::string_view idle) { return is_word(rule, idle); })) {
     return "Syntax error";
   }
   return {};
@@ -261,7 +275,12 @@ std::string_view Users::apply_command_rule(User& user, std::string_view rule) co
       user.commands[command.id] = rule[0] == '+';
     }
   }
-  user.command_rules = all ? lower(rule) : fmt::format("{} {}", user.command_rules, lower(rule));
+  // A rule decides all that an earlier one for the same name did.
+  std::vector<std::string> kept;
+  if (!all) kept = absl::StrSplit(user.command_rules, ' ');
+  std::erase_if(kept, [&](std::string_view earlier) { return is_word(name, earlier.substr(1)); });
+  kept.push_back(lower(rule));
+  user.command_rules = fmt::format("{}", fmt::join(kept, " "));
   return {};
 }
 

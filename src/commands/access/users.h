@@ -19,12 +19,16 @@ struct User {
   struct KeyPattern {
     std::string glob;
     bool writable;
+
+    bool operator==(const KeyPattern&) const = default;
   };
 
   bool accepts(std::string_view password) const;
   // A short name for a password that it accepts, and whether it still accepts the one of that name.
   std::uint64_t tag_of(std::string_view password) const;
   bool accepts_tag(std::uint64_t tag) const;
+  bool has_passwords_of(const User& other) const;
+  bool has_rights_of(const User& other) const;  // No more and no fewer, however the rules were ordered.
   std::string describe_keys() const;
   std::string describe_channels() const;
   std::string describe() const;  // As a line of an ACL file. It shows passwords' hashes only.

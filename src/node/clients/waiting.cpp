@@ -1,4 +1,6 @@
 // The dispatcher's clients that cannot go on at once, and how they resume.
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "node/clients/dispatcher.h"
@@ -23,7 +25,19 @@ void Dispatcher::wait(Connection& client, State state) {
   if (!std::exchange(client.listed, true)) waiting_.push_back(&client);
 }
 
+// An answer may go on for months, as a feed does, so its command needs its rights before every poll. The
+// command has begun, and may be amid a reply, so only the end of the connection can tell its client.
 void Dispatcher::defer(Connection& client, LateAnswer answer) {
+  if (&client == executing_) {
+    const resp::Args args = executed_request_->args;
+    answer = [this, &client, command = executed_request_->command, inner = std::move(answer),
+              words = std::vector<std::string>(args.begin(), args.end())](resp::Writer& reply, Instant now) {
+      const absl::InlinedVector<std::string_view, 4> request(words.begin(), words.end());
+      if (executor_.permits(client, {command, request})) return inner(reply, now);
+      client.closing = true;
+      return std::optional<Instant>();
+    };
+  }
   client.extras().late_answer = std::move(answer);
   wait(client, State::kDeferred);
 }

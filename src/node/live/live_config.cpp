@@ -88,8 +88,9 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
       exposed_(!os::Endpoint::resolve(settings.bound()).loopback()),
       executor_(executor),
       health_(health),
-      settings_changed_(std::move(settings_changed)) {
-  load_users(settings.password, read_acl_file(settings));
+      settings_changed_(std::move(settings_changed)),
+      acl_text_(read_acl_file(settings)) {
+  load_users(settings.password, acl_text_);
   for (const SharedValue& shared : store.values().all()) {
     if (shared.kind == Kind::kSetting) apply(shared);
   }
@@ -158,7 +159,30 @@ LoginVerdict LiveConfig::judge(LoginStake stake, Instant now) {
 
 Instant LiveConfig::logins_trusted_until() const { return store.confirmed_at() + kLoginLease; }
 
+// A shared user outranks its line. If that line has changed, success would say that the change is in force.
+void LiveConfig::check_users(std::string_view password, std::string_view text) const {
+  const commands::Users next = users_in(password, text), last = users_in(password, acl_text_);
+  const commands::User nobody{.commands = std::vector<bool>(executor_.commands().size())};
+  for (const SharedValue& shared : store.values().all()) {
+    if (shared.kind != Kind::kUser || !shared.value) continue;
+    const auto in = [&](const commands::Users& users) {
+      const auto user = users.find(shared.name);
+      return user ? *user : nobody;
+    };
+    const commands::User wanted = in(next);
+    for (const auto same : {&commands::User::has_rights_of, &commands::User::has_passwords_of}) {
+      require((wanted.*same)(in(last)) || (wanted.*same)(in(executor_.users())),
+              fmt::format(
+                  "the ACL file changes the user {}, but quorate user has defined that user, and outranks "
+                  "the file. Make the same change with quorate user, or hand the user back to the file with "
+                  "its --reset, and then try again",
+                  shared.name));
+    }
+  }
+}
+
 void LiveConfig::load_users(std::string_view password, std::string text, commands::Session* asker) {
+  check_users(password, text);
   commands::Users users = users_in(password, text);
   for (const SharedValue& shared : store.values().all()) {
     if (shared.kind != Kind::kUser || !shared.value) continue;

@@ -36,7 +36,8 @@ class LiveConfig {
 
   // Replaces all users by those of an ACL file's `text`.
   void load_users(std::string_view password, std::string text, commands::Session* asker = nullptr);
-  void check_users(std::string_view password, std::string_view text) const { users_in(password, text); }
+  // Throws std::runtime_error if load_users() would.
+  void check_users(std::string_view password, std::string_view text) const;
 
   // It also keeps the copy's digest of the users true.
   Instant tick(const cluster::Routing& routing, replication::ShardCopy& replica, Instant now);

@@ -1,0 +1,90 @@
+"""A right ends when it is taken away, and no tool reports a change of rights that is not in force."""
+
+import pytest
+from harness import quorate, wait_until
+from moments import Following
+from test_live_changes import logs_in, refusal, write
+
+READS_THE_FEED = "on +@admin +@connection +cluster +info +quorate"
+
+
+@pytest.mark.parametrize("rule", ["-@all", "-quorate|export"])
+def test_a_feed_ends_with_its_right(make_cluster, folder, rule):
+    cluster, target = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
+    password = write(folder / "password", "vendor")
+    cluster.run("user", cluster.address, "vendor", READS_THE_FEED, "--add-password-file", password)
+    with Following(cluster, folder / "backup", "--user", "vendor", "--password-file", password) as backup:
+        assert cluster.call("SET", "before", 1) == "OK"
+        backup.wait_saved()
+        cluster.run("user", cluster.address, "vendor", "--", rule)
+        assert cluster.call("SET", "after", 1) == "OK"
+        wait_until(lambda: "NOPERM" in backup.log(), "the backup to be refused", 30)
+    target.run("restore", target.address, folder / "backup")
+    assert target.call("KEYS", "*") == ["before"]
+
+
+def test_rotating_the_nodes_password_changes_no_right(make_cluster, folder):
+    file, old, new = (
+        write(folder / name, text) for name, text in [("file", "a"), ("old", "a"), ("new", "b")]
+    )
+    cluster = make_cluster(shards=1, replicas=0, start=False, env={"QUORATE_PASSWORD_FILE": str(file)})
+    cluster.password = "a"
+    cluster.start()
+    cluster.create(1, 0)
+    node, user = cluster.nodes[0], ("user", cluster.address, "default")
+    cluster.run(*user, "--", "-flushall")
+    cluster.run(*user, "--add-password-file", new)
+    cluster.password = write(file, "b").read_text()
+    cluster.run("reload", cluster.address)
+
+    assert "--remove-password-file" in refusal(cluster, *user, "--reset")
+    assert node.call("FLUSHALL").code == "NOPERM" and logs_in(node, "default", "a")
+    cluster.run(*user, "--remove-password-file", old)
+    assert node.call("FLUSHALL").code == "NOPERM" and not logs_in(node, "default", "a")
+    cluster.run(*user, "--reset")
+    assert cluster.call("FLUSHALL") == "OK"
+
+
+@pytest.mark.parametrize(
+    "line, change",
+    [
+        ("user trips on >a >b ~* +@all -del", ["--", "-del"]),
+        ("user trips on >b ~* +@all", ["--remove-password-file", "a"]),
+        ("", ["--delete"]),
+    ],
+)
+def test_a_reload_fails_if_a_changed_line_is_outranked(make_cluster, folder, line, change):
+    default = "user default on nopass ~* &* +@all\n"
+    users = write(folder / "users", default + "user trips on >a ~* +@all")
+    files = {name: write(folder / name, name) for name in "ab"}
+    cluster = make_cluster(shards=1, replicas=0, acl_file=users)
+    cluster.run("user", cluster.address, "trips", "--add-password-file", files["b"])
+    cluster.run("reload", cluster.address)
+
+    write(users, default + line)
+    assert "changes the user trips" in refusal(cluster, "reload", cluster.address)
+    assert "changes the user trips" in str(cluster.nodes[0].call("ACL", "LOAD"))
+    cluster.run("user", cluster.address, "trips", *(files.get(word, word) for word in change))
+    cluster.run("reload", cluster.address)
+
+
+def test_a_rule_is_not_taken_for_the_help_flag():
+    for rule in "-hdel", "-hgetall", "-keys":
+        assert quorate("user", "127.0.0.1:1", "trips", rule, check=False).returncode == 2
+    for flag in "-h", "--help":
+        assert "--add-password-file" in quorate("user", flag).stdout
+
+
+def test_repeated_rules_do_not_pile_up(make_cluster):
+    node = make_cluster(shards=1, replicas=0).nodes[0]
+    for _ in range(3):
+        assert node.call("ACL", "SETUSER", "trips", "+get", "-@read", "+GET", "+set", "-set") == "OK"
+    assert "user trips off resetchannels -@all -@read +get -set" in node.call("ACL", "LIST")
+
+
+def test_a_file_that_valkey_has_saved_is_read(make_cluster, folder):
+    users = "user default on nopass sanitize-payload ~* &* alldbs +@all\n"
+    users += "user trips on skip-sanitize-payload >a ~trip:* resetchannels alldbs -@all +get\n"
+    node = make_cluster(shards=1, replicas=0, acl_file=write(folder / "users", users)).nodes[0]
+    assert node.call("ACL", "DRYRUN", "trips", "GET", "trip:1") == "OK"
+    assert node.call("ACL", "DRYRUN", "trips", "DEL", "trip:1") != "OK"
