@@ -19,7 +19,7 @@ RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
 PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) -DQUORATE_UNITY=$(UNITY) --log-level=WARNING
 
-.PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test clients client-test kubernetes-test known-test lint format clean
+.PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test releases clients client-test kubernetes-test known-test lint format clean
 
 build:
 	@scripts/install-packages build
@@ -52,11 +52,14 @@ cluster-test: cluster-programs
 	@scripts/install-packages test
 	$(PYTEST) $(TESTS)
 
-# The tests of upgrades, from the last release itself. It is built from the repository's history.
-upgrade-test: build
+# The tests of upgrades, from the earlier releases themselves.
+upgrade-test: build releases
 	@scripts/install-packages test
+	QUORATE_EARLIER=$(abspath build-release/quorate-0.3.0) $(PYTEST) tests/cluster/test_upgrade.py tests/cluster/test_upgrade_of_a_pair.py
+	QUORATE_EARLIER=$(abspath build-release/quorate-0.2.1) $(PYTEST) tests/cluster/test_upgrade.py
+
+releases:
 	JOBS=$(JOBS) scripts/build-release
-	QUORATE_EARLIER=$(abspath build-release/quorate) $(PYTEST) tests/cluster/test_upgrade.py
 
 # It also needs micromamba, and Node.js 20 or later with npm.
 clients:

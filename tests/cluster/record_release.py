@@ -16,6 +16,7 @@ import tempfile
 from pathlib import Path
 
 from harness import Cluster, Error, Ports, wait_until
+from moments import Following
 
 HOST = "127.86.0.1"  # The maps name it, and the tests' own nodes do not listen there.
 FOREVER = 4102444800000
@@ -124,6 +125,19 @@ def archive(path, members):
             tar.add(source, name)
 
 
+def record_following_backup(cluster, folder, answers, target):
+    """Its bases hold what the cluster has now, and its changes every kind of write again."""
+    with Following(cluster, folder / "following") as following:
+        following.wait_saved()
+        ask(cluster, WRITES, "changes")
+        answers += ask(cluster, READS, "changes")
+        following.wait_saved()
+    (folder / "answers.json").write_text(json.dumps(answers))
+    archive(
+        target / "following.tar.xz", {"backup": following.folder, "answers.json": folder / "answers.json"}
+    )
+
+
 def record(target, ack_after, end):
     with contextlib.ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
@@ -140,6 +154,7 @@ def record(target, ack_after, end):
             cluster.run("backup", cluster.address, folder / "backup")
             (folder / "answers.json").write_text(json.dumps(answers))
             archive(target / "backup.tar.xz", {name: folder / name for name in ("backup", "answers.json")})
+            record_following_backup(cluster, folder, answers, target)
         if end == "stopped":
             cluster.stop()
         else:

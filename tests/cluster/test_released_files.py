@@ -8,11 +8,13 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from test_sealed_folders import assert_refused
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 RING_PATH_BYTES = 4096
 
-pytestmark = pytest.mark.parametrize("release", ["56c292e", "1ca9f06", "119f35b"])
+RELEASES = ["56c292e", "1ca9f06", "119f35b", "2a5bf06c"]
+SEALED = RELEASES[3:]
 
 
 @pytest.fixture
@@ -34,6 +36,12 @@ def check_answers(cluster, saved):
     cluster.wait_identical()
 
 
+def accept_copied_folders(cluster):
+    """Their seals show that they were unpacked, so the operator must say that no later ones exist."""
+    assert_refused(cluster.nodes, ["a", "b"], "copied, moved or put back")
+    cluster.run("recover", cluster.address, "--yes")
+
+
 def move_ring(ring, old_folder, new_folder, rings):
     """A ring begins with its folder's path, and then perhaps a zero byte and its node's id."""
     contents = ring.read_bytes()
@@ -43,6 +51,7 @@ def move_ring(ring, old_folder, new_folder, rings):
         (rings / ring.name).write_bytes(owner + contents[RING_PATH_BYTES:])
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize(
     ("name", "with_rings"),
     [
@@ -63,8 +72,10 @@ def test_folders_open_whole_and_again_once_rewritten(make_cluster, folder, rings
         for ring in (saved / "rings").iterdir() if with_rings else ():
             move_ring(ring, old["dir"], node.dir, rings)
 
-    for _ in range(2):
+    for start in range(2):
         cluster.start()
+        if release in SEALED and not with_rings and start == 0:
+            accept_copied_folders(cluster)
         cluster.wait_healthy()
         check_answers(cluster, saved)
         assert [node.id for node in cluster.nodes] == [old["id"] for old in recorded]
@@ -73,8 +84,11 @@ def test_folders_open_whole_and_again_once_rewritten(make_cluster, folder, rings
         cluster.kill()
 
 
-def test_a_backup_is_restored_whole(make_cluster, folder, release):
-    saved = unpack(release, "backup", folder)
+@pytest.mark.parametrize(
+    ("release", "name"), [*((each, "backup") for each in RELEASES), ("2a5bf06c", "following")]
+)
+def test_a_backup_is_restored_whole(make_cluster, folder, release, name):
+    saved = unpack(release, name, folder)
     cluster = make_cluster(shards=1)
     cluster.run("restore", cluster.address, saved / "backup")
     check_answers(cluster, saved)

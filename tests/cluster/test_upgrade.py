@@ -1,4 +1,4 @@
-"""Upgrades to a later release, for which quorate_next stands, or with `make upgrade-test` from the last one."""
+"""Upgrades to a later release, for which quorate_next stands, or with `make upgrade-test` from earlier ones."""
 
 import hmac
 import itertools
@@ -221,12 +221,12 @@ def test_a_node_of_level_1_is_refused_by_name(make_cluster):
     assert "upgrade every node to 0.2.1 first" in str(refusal)
 
 
-if EARLIER:
+if EARLIER and EARLIER.endswith("0.2.1"):
 
     def test_a_cluster_that_is_still_at_level_1_is_not_joined_until_its_last_node_is_upgraded(
         make_cluster, folder
     ):
-        """Five nodes of 0.2.0 have been upgraded to the last release, and the sixth is dead."""
+        """Five nodes of 0.2.0 have been upgraded to 0.2.1, and the sixth is dead."""
         with tarfile.open(Path(__file__).parents[1] / "fixtures/1ca9f06/disk-stopped.tar.xz") as tar:
             tar.extractall(folder / "saved")
         cluster = make_cluster(shards=2, start=False)

@@ -1,4 +1,4 @@
-# scripts/build-release adds this to the build of the last release. It changes no source, but compiles each folder's
+# scripts/build-release adds this to the build of 0.2.1. It changes no source, but compiles each folder's
 # files together, with less optimisation and no debug information.
 function(build_quickly)
   # These have file-local names that a sibling has too.
