@@ -103,14 +103,9 @@ void once(Call& call) {
   run_and_store(call, command, *ttl_ms, std::move(header));
 }
 
-bool is_repeat(const Executor::Parts& parts, Slot slot, Args args) {
-  const keyspace::Item* token = parts.db.peek(slot, args[1]);
-  return token != nullptr && !token->expired(parts.now_ms);
-}
-
 // A repeat changes nothing, so a shard that refuses writes still answers it.
 void refine_once(Executor& executor, const Session& /*session*/, Args args, Need& need) {
-  need.repeats = is_repeat(executor.parts(), *need.slot, args);
+  need.repeats = used_token(executor.parts(), *need.slot, args) != nullptr;
   if (need.repeats) need.access = Access::kRead;
 }
 
@@ -134,9 +129,14 @@ bool is_once_token(const keyspace::Item& item) {
 
 bool is_once(const Command& command) { return command.handler == once; }
 
+const keyspace::Item* used_token(const Executor::Parts& parts, Slot slot, Args args) {
+  const keyspace::Item* const token = parts.db.peek(slot, args[1]);
+  return token != nullptr && !(parts.knows_time && token->expired(parts.now_ms)) ? token : nullptr;
+}
+
 Flags flags_of_once(Executor& executor, Slot slot, Args args) {
   const Executor::Parts& parts = executor.parts();
-  if (is_repeat(parts, slot, args)) return kRead;
+  if (used_token(parts, slot, args) != nullptr) return kRead;
   const Command* const inner = parts.table.find(args.subspan(kInnerAt));
   const bool frees = inner != nullptr && may_free(*inner) && parts.token_reserve.has_room(parts.now_ms);
   return frees ? kWrite : kWrite | kGrows;

@@ -40,6 +40,7 @@ void Transactions::end_multi(Session& session) {
   ended->flags = 0;
   ended->slot.reset();
   ended->cross_slot = ended->rejected = ended->has_once = ended->data_after_lasting = false;
+  ended->may_repeat = false;
   ended->lasting = nullptr;
 }
 

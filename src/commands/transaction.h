@@ -34,8 +34,9 @@ struct Transaction {
   Flags flags = 0;                   // Of all the queued commands together, but for ONCE.
   std::optional<Slot> slot;
   bool cross_slot = false;
-  bool rejected = false;  // A command could not be queued.
-  bool has_once = false;  // What it needs depends on its token.
+  bool rejected = false;    // A command could not be queued.
+  bool has_once = false;    // What it needs depends on its token.
+  bool may_repeat = false;  // A ONCE may have run before, as things stood when it was queued or refused.
   // The first command that changes the server in a way that cannot be undone, and whether one on data
   // follows.
   const Command* lasting = nullptr;

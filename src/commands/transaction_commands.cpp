@@ -121,11 +121,7 @@ void refine_exec(Executor& executor, const Session& session, Args /*args*/, Need
   const Transaction& transaction = *session.transaction;
   if (transaction.rejected || transaction.cross_slot) return;
   need = {access_for(flags_of(executor, transaction)), transaction.slot};
-  if (transaction.has_once && need.access == Access::kRead) {
-    for_each_queued(transaction, executor.parts().queued_args, [&](const Command& command, Args args) {
-      need.repeats |= is_once(command) && flags_of_once(executor, *transaction.slot, args) == kRead;
-    });
-  }
+  need.repeats = need.access == Access::kRead && has_used_token(executor.parts(), transaction);
   if (!transaction.watches.empty()) need.access = std::max(need.access, Access::kRead);
 }
 
@@ -207,6 +203,15 @@ constexpr Command kTransactionCommands[] = {
 };
 
 }  // namespace
+
+bool has_used_token(Executor::Parts& parts, const Transaction& transaction) {
+  bool used = false;
+  if (!transaction.has_once) return used;
+  for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
+    used |= is_once(command) && used_token(parts, *transaction.slot, args) != nullptr;
+  });
+  return used;
+}
 
 Family transaction_commands() { return kTransactionCommands; }
 

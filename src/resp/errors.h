@@ -24,9 +24,17 @@ struct Error {
 // For errors of any node or of Redis. One that has no row of its own gets the row of its first word.
 Error parse_error(std::string_view error);
 inline Reason reason_of(std::string_view error) { return parse_error(error).reason; }
-// The error itself, or the one for which it discards a transaction.
+
+inline constexpr std::string_view kRefusedRepeat = "It may have run before under ONCE. This attempt got: ";
+// What a request gets in place of `error`, if an earlier attempt under its ONCE token may have run.
+inline Refusal refused_repeat(std::string_view error) {
+  return {Reason::kInDoubt, {std::string(kRefusedRepeat).append(error)}};
+}
+// The error itself, or the one for which it discards a transaction or refuses a repeat.
 inline std::string_view root_error(std::string_view error) {
   const auto [reason, detail] = parse_error(error);
+  if (reason == Reason::kInDoubt && detail.starts_with(kRefusedRepeat))
+    return detail.substr(kRefusedRepeat.size());
   return reason == Reason::kDiscarded ? detail : error;
 }
 inline bool found_no_room(std::string_view reply) {

@@ -20,7 +20,7 @@ Decision Admission::examine(Client& client, const Need& need, Gate gate, Instant
     return Wait{until};
   }
   const Refusal refusal = router_.refusal(gate, need);
-  client.note_refusal(refusal);
+  if (need.slot || need.spans_slots) client.note_refusal(refusal);
   if (waited && refusal.reason != Reason::kMoved) client.order().add_wait(client.input_end());
   return refuse(client, refusal, now);
 }
@@ -32,12 +32,20 @@ Instant Admission::hold_until(const Client& client, const Need& need, Gate gate,
 }
 
 std::optional<Refusal> Admission::earlier_refusal(const Client& client, const Need& need) const {
-  if (!client.order_ || !need.slot || need.keeps_own_order || QUORATE_BROKEN("S6_order")) return std::nullopt;
-  const Refusal* const earlier = client.order_->refusal_before(client.position, *need.slot);
+  if (!client.order_ || !(need.slot || need.spans_slots) || need.keeps_own_order ||
+      QUORATE_BROKEN("S6_order"))
+    return std::nullopt;
+  const auto holds_back = [&](const Refusal& refusal) {
+    return !(refusal.slot && router_.has_moved(*refusal.slot)) &&
+           !(refusal.reason == Reason::kOutOfMemory && need.may_overtake);
+  };
+  const Refusal* earlier =
+      need.slot ? nullptr : client.order_->any_refusal_before(client.position, holds_back);
+  if (earlier == nullptr) earlier = client.order_->refusal_before(client.position, need.slot);
   if (earlier == nullptr) return std::nullopt;
-  if (router_.has_moved(*need.slot)) return Refusal{Reason::kMoved, need.slot};
+  if (need.slot && router_.has_moved(*need.slot)) return Refusal{Reason::kMoved, need.slot};
+  if (!holds_back(*earlier)) return std::nullopt;
   const Reason reason = earlier->reason;
-  if (reason == Reason::kOutOfMemory && need.may_overtake) return std::nullopt;
   return Refusal{reason == Reason::kMoved ? Reason::kBehindRedirect : reason, need.slot};
 }
 
@@ -50,7 +58,7 @@ Refusal Admission::refuse(Client& client, const Refusal& refusal, Instant now) {
 
 Refusal Admission::refuse_unconfirmed(Client& client, std::optional<Slot> slot) {
   const Refusal refusal = router_.refusal(Gate::kWait, {.slot = slot});
-  client.note_refusal(refusal);
+  if (slot) client.note_refusal(refusal);
   count(refusal);
   return refusal;
 }

@@ -29,11 +29,11 @@ class Client {
   // These record a refusal for the requests that it has already sent. See PipelineOrder.
   void note_refusal(const Refusal& refusal) { order().add(refusal, input_end()); }
   void note_refused_write() { order().add_write(input_end()); }
-  void note_refused_keys(Slot slot, const replication::Footprint& keys) {
+  void note_refused_keys(std::optional<Slot> slot, const replication::Footprint& keys) {
     order().add_keys(slot, keys, position, input_end());
   }
   // These say whether it sent its next request before it could see such a refusal.
-  bool is_behind_refusal(Slot slot) const {
+  bool is_behind_refusal(std::optional<Slot> slot) const {
     return order_ && order_->refusal_before(position, slot) != nullptr;
   }
   bool is_behind_refused_write() const { return order_ && order_->follows_refused_write(position); }

@@ -5,23 +5,38 @@
 namespace quorate::serving {
 
 void PipelineOrder::add(const Refusal& refusal, std::uint64_t until) {
-  if (refusal.slot) by_slot_[*refusal.slot] = {extend(until), refusal};
+  (refusal.slot ? by_slot_[*refusal.slot] : of_all_slots_) = {extend(until), refusal};
 }
 
-void PipelineOrder::add_keys(Slot slot, const replication::Footprint& keys, std::uint64_t position,
-                             std::uint64_t until) {
+void PipelineOrder::add_keys(std::optional<Slot> slot, const replication::Footprint& keys,
+                             std::uint64_t position, std::uint64_t until) {
   if (keys_until_.size() >= sweep_keys_at_) {
     absl::erase_if(keys_until_, [&](const auto& entry) { return entry.second <= position; });
     sweep_keys_at_ = 2 * keys_until_.size() + 1;
   }
   extend(until);
-  if (!keys) return void(keys_until_[slot] = until);
+  if (!slot) return void(all_keys_until_ = until);
+  if (!keys) return void(keys_until_[*slot] = until);
   for (const std::uint64_t key : *keys) keys_until_[key] = until;
 }
 
-const Refusal* PipelineOrder::refusal_before(std::uint64_t position, Slot slot) const {
-  const auto earlier = by_slot_.find(slot);
-  return earlier != by_slot_.end() && position < earlier->second.until ? &earlier->second.refusal : nullptr;
+const Refusal* PipelineOrder::refusal_before(std::uint64_t position, std::optional<Slot> slot) const {
+  const auto earlier = slot ? by_slot_.find(*slot) : by_slot_.end();
+  const Refusal* const own =
+      earlier != by_slot_.end() && position < earlier->second.until ? &earlier->second.refusal : nullptr;
+  // Some requests may overtake an OOM, so the other refusal is the stricter one.
+  const bool own_decides = own != nullptr && own->reason != resp::Reason::kOutOfMemory;
+  return position < of_all_slots_.until && !own_decides ? &of_all_slots_.refusal : own;
+}
+
+const Refusal* PipelineOrder::any_refusal_before(std::uint64_t position,
+                                                 absl::FunctionRef<bool(const Refusal&)> counts) const {
+  const Refusal* lowest = nullptr;
+  for (const auto& [slot, earlier] : by_slot_) {
+    if (position < earlier.until && (lowest == nullptr || slot < *lowest->slot) && counts(earlier.refusal))
+      lowest = &earlier.refusal;
+  }
+  return lowest;
 }
 
 bool PipelineOrder::follows_refused_key(std::uint64_t position, Slot slot,
@@ -30,7 +45,7 @@ bool PipelineOrder::follows_refused_key(std::uint64_t position, Slot slot,
     const auto found = keys_until_.find(key);
     return found != keys_until_.end() && position < found->second;
   };
-  return !keys || refused(slot) || std::ranges::any_of(*keys, refused);
+  return !keys || position < all_keys_until_ || refused(slot) || std::ranges::any_of(*keys, refused);
 }
 
 }  // namespace quorate::serving

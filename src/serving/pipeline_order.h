@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "replication/progress.h"
 #include "serving/refusal.h"
@@ -14,16 +15,21 @@ namespace quorate::serving {
 
 class PipelineOrder {
  public:
-  // The requests for its slot are refused too.
+  // The requests for its slot are refused too, or if it has none those for every slot.
   void add(const Refusal& refusal, std::uint64_t until);
-  // A full shard has refused a request for these keys, or with none for any key of the slot.
-  void add_keys(Slot slot, const replication::Footprint& keys, std::uint64_t position, std::uint64_t until);
+  // A full shard has refused a request for these keys, or with none for any key of the slot or shard.
+  void add_keys(std::optional<Slot> slot, const replication::Footprint& keys, std::uint64_t position,
+                std::uint64_t until);
   // A write was refused, which a later PUBLISH may announce.
   void add_write(std::uint64_t until) { write_until_ = extend(until); }
   // A request was held before it was refused. Those behind it have waited as long, and are not held again.
   void add_wait(std::uint64_t until) { wait_until_ = extend(until); }
 
-  const Refusal* refusal_before(std::uint64_t position, Slot slot) const;
+  // With no slot, it gives only a refusal that had none.
+  const Refusal* refusal_before(std::uint64_t position, std::optional<Slot> slot) const;
+  // Of the refusals for single slots, the one with the lowest slot that `counts`.
+  const Refusal* any_refusal_before(std::uint64_t position,
+                                    absl::FunctionRef<bool(const Refusal&)> counts) const;
   bool follows_refused_key(std::uint64_t position, Slot slot, const replication::Footprint& keys) const;
   bool follows_refused_write(std::uint64_t position) const { return position < write_until_; }
   bool follows_wait(std::uint64_t position) const { return position < wait_until_; }
@@ -42,6 +48,8 @@ class PipelineOrder {
   }
 
   absl::flat_hash_map<Slot, Earlier> by_slot_;
+  Earlier of_all_slots_;
+  std::uint64_t all_keys_until_ = 0;
   // By a key's hash, or by a slot for all its keys.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> keys_until_;
   std::size_t sweep_keys_at_ = 0;

@@ -19,6 +19,7 @@ struct Need {
   bool of_migration = false;      // It may run on slots that a migration holds.
   bool may_be_stale = false;      // If it only reads, it may run on a standby.
   bool in_any_role = false;       // It neither shows nor changes a key, so a standby runs it too.
+  bool spans_slots = false;       // It has no slot, and must not overtake a refusal for any.
 };
 
 struct Refusal {

@@ -5,7 +5,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from harness import wait_until
+from test_refusals import fill, send_whole
 
 FARE_HOLD = Path(__file__).parents[2] / "examples" / "fare_hold.py"
 
@@ -57,3 +59,61 @@ def test_the_fare_hold_example_charges_once_through_a_crash_and_a_pause(make_clu
     holds = cluster.call("HLEN", "{rider:r}:holds")
     assert said == f"{holds} holds, each charged once.\n"
     assert int(cluster.call("GET", "{rider:r}:balance")) == 250 * (100_000_000 - holds)
+
+
+ANNOUNCE = "local n = redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'charges', n) return n"
+
+
+def ways_to_charge(name):
+    """Each way's requests, and the last reply of their first run."""
+
+    def once(tag, way, *command):
+        return "ONCE", f"{{{tag}}}token:{name}:{way}", 600_000, *command, f"{{{tag}}}{name}:{way}"
+
+    return {
+        "alone": ([once("a", 1, "INCR")], 1),
+        "queued": ([("MULTI",), once("a", 2, "INCR"), ("EXEC",)], [1]),
+        "beside a write": ([("MULTI",), ("SET", "{a}x", 1), once("a", 3, "INCR"), ("EXEC",)], ["OK", 1]),
+        "publishing": ([once("b", 4, "EVAL", ANNOUNCE, 1)], 1),
+    }
+
+
+@pytest.mark.parametrize("direct", [True, False])
+def test_a_full_shard_never_says_that_a_repeat_did_not_run(make_cluster, direct):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="8mb")
+    server = cluster.primary() if direct else cluster.add_gateway()
+
+    def last_reply(requests):
+        with server.connect() as client:
+            send_whole(server, client, requests)
+            reply = [client.read() for _ in requests][-1]
+        return getattr(reply, "code", reply)
+
+    for requests, first in ways_to_charge("old").values():
+        assert last_reply(requests) == first
+    fill(cluster.primary())
+    for before in [], [("SET", "{a}other", 1)]:
+        for way, (requests, first) in ways_to_charge("old").items():
+            in_doubt = way == "beside a write" or (way == "queued" and direct and before)
+            assert last_reply(before + requests) == ("INDOUBT" if in_doubt else first), (before, way)
+        for way, (requests, _) in ways_to_charge("new").items():
+            assert last_reply(before + requests) in ("OOM", "EXECABORT", "TRYAGAIN"), (before, way)
+    # Neither a first attempt nor what follows a refused repeat overtakes.
+    assert last_reply([("SET", "{a}x", 2), ("ONCE", "{a}token", 600_000, "DEL", "{a}x")]) == "OOM"
+    assert last_reply([*ways_to_charge("old")["beside a write"][0], ("DEL", "{a}x")]) == "OOM"
+    assert server.call("GET", "{a}x") == "1"
+
+
+def test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0)
+    gateway = cluster.add_gateway(hold_time=0.5, doubt_time=0.5)
+    owner = cluster.primary(cluster.shard_of("a"))
+    other = next(node for node in cluster.nodes if node is not owner)
+    charge = ("ONCE", "{a}token", 600_000, "INCR", "a")
+    assert cluster.call(*charge) == 1
+    owner.kill()
+    for server in other, gateway:
+        with server.connect() as client:
+            wait_until(lambda: client.call("INCR", "a").code == "TRYAGAIN", "the shard to be down")
+            assert client.call(*charge).code == "INDOUBT"
+            assert client.pipeline([("MULTI",), charge, ("EXEC",)])[-1].code == "INDOUBT"

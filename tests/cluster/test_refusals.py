@@ -135,3 +135,34 @@ def test_only_a_link_of_the_third_level_gets_a_refusal_with_its_code(make_cluste
             assert not isinstance(link.call("GATEWAY", "HELLO", "a", *words), Error)
             link.send(("GET", far))
             assert link.socket.recv(1000) == expected
+
+
+def codes_of_pipeline(node, client, requests):
+    send_whole(node, client, requests)
+    return [getattr(reply, "code", reply) for reply in [client.read() for _ in requests]]
+
+
+def test_nothing_overtakes_a_refused_flush(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=1)
+    node = cluster.primary()
+    with node.connect() as client:
+        assert client.call("PING") == "PONG"
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        key = cluster.key(next(shard for shard in range(2) if cluster.primary(shard) is node))
+        requests = [("FLUSHALL",), ("SET", key, "new"), ("PUBLISH", "fares", "loaded")]
+        assert codes_of_pipeline(node, client, requests) == ["CLUSTERDOWN", "CLUSTERDOWN", "TRYAGAIN"]
+        wait_until(lambda: client.pipeline(requests) == ["OK", "OK", 0], "the retry")
+        assert client.call("GET", key) == "new"
+
+
+def test_requests_with_no_key_keep_their_order_through_a_refusal(make_cluster):
+    node = make_cluster(shards=1, replicas=0, maxmemory="8mb").primary()
+    assert node.call("SET", "fare", "old") == "OK"
+    fill(node)
+    write, delete = ("SET", "fare", "new"), ("DEL", "fare")
+    scripted = lambda command: ("EVAL", "return redis.call(unpack(ARGV))", 0, *command)  # noqa: E731
+    with node.connect() as client:
+        for requests in [scripted(write), delete], [write, scripted(delete)], [write, ("FLUSHALL",)]:
+            assert codes_of_pipeline(node, client, requests) == ["OOM", "OOM"], requests
+        assert codes_of_pipeline(node, client, [write, ("KEYS", "f*")]) == ["OOM", ["fare"]]
+        assert client.call("FLUSHALL") == "OK"

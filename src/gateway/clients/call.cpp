@@ -6,6 +6,8 @@
 
 #include "base/testing.h"
 #include "gateway/clients/clients.h"
+#include "gateway/forwarding/errors.h"
+#include "resp/errors.h"
 
 namespace quorate::gateway {
 
@@ -20,6 +22,10 @@ std::int64_t integer_of(std::string_view reply) {
   resp::Token token;
   resp::read_token(reply, token);
   return token.integer;
+}
+
+bool Call::has_once() const {
+  return command.has(commands::kRunsTransaction) ? client.transaction->has_once : command.keys.inner_at != 0;
 }
 
 Command& Call::blank() const {
@@ -62,6 +68,10 @@ bool Call::is_brief(const Command& request) const {
 void Call::submit(Command& request) const {
   request.tracked &= !request.blocks() && !request.hasty;
   if (request.hasty) return parts.forwarder.submit(client, request);
+  if (!unless_repeat.empty()) [[unlikely]] {
+    Requests::holding(request).trouble.unless_repeat =
+        std::make_unique<resp::Refusal>(as_worded(resp::reason_of(unless_repeat), unless_repeat));
+  }
   if (client.no_room) [[unlikely]] {
     client.no_room->judge(Requests::holding(request), client.position);
     if (client.no_room->ends_by(client.position)) client.no_room.reset();

@@ -35,6 +35,7 @@ struct Call {
   resp::Writer& reply;
   bool put_off = false;  // The handler runs again when the client's wait is over.
   bool only_if_repeat = false;
+  std::string_view unless_repeat = {};  // See Request::Trouble.
 
   std::size_t size() const { return args.size(); }
   std::string_view operator[](std::size_t index) const { return args[index]; }
@@ -51,6 +52,7 @@ struct Call {
   Command& aside(ShardIndex shard, std::initializer_list<std::string_view> words) const;
   // Its reply is the call's.
   void send(Command& request) const;
+  bool has_once() const;  // It is a ONCE, or the EXEC of a transaction that has one.
   // Their replies are combined into the call's.
   void send_all(std::span<Command* const> requests, Combine combine) const;
   // Each returns false, having put the call off, if it must wait.

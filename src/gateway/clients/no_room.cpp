@@ -51,8 +51,9 @@ void NoRoom::refuse_if_dependent(Request& request, FullSlot& slot) const {
   for (const std::string_view key : reach.keys) slot.keys.insert(kHashOfKey(key));
   slot.any_key |= reach.any_key;
   const bool is_exec = request.command().preamble_commands != 0;
-  request.trouble.last_word = std::make_unique<resp::Refusal>(
-      is_exec ? resp::Refusal(resp::Reason::kDiscarded, {slot.error.text}) : slot.error);
+  (request.command().has_once ? request.trouble.unless_repeat : request.trouble.last_word) =
+      std::make_unique<resp::Refusal>(is_exec ? resp::Refusal(resp::Reason::kDiscarded, {slot.error.text})
+                                              : slot.error);
   if (Sent* const sent = request.sent()) sent->overtaken = true;
 }
 

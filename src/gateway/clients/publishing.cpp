@@ -51,10 +51,12 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
   if (waits) return false;
   if (publishes == Publishes::kPerhaps || only_if_repeat || client.position >= client.unaware_until)
     return await_delivery(*this, route);
-  fail(client.unaware_of_doubt
-           ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
-           : text_of(resp::Reason::kBehindRefusedWrite));
-  return false;
+  const std::string_view error =
+      client.unaware_of_doubt
+          ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
+          : text_of(resp::Reason::kBehindRefusedWrite);
+  has_once() ? void(unless_repeat = error) : fail(error);
+  return has_once();
 }
 
 void spublish(Call& call) {

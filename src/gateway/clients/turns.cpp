@@ -91,7 +91,7 @@ bool Turns::refuse(Call& call, Slot slot) {
   client.unaware_of_doubt &= client.untold_failure || client.position < client.unaware_until;
   if (is_exec || call.command.has(commands::kWrite))
     client.unaware_until = std::max(client.unaware_until, client.claim->shed_until());
-  call.only_if_repeat = is_exec ? client.transaction->has_once : call.command.keys.inner_at != 0;
+  call.only_if_repeat = call.has_once();
   if (call.only_if_repeat && !QUORATE_BROKEN("shed_repeat")) return true;
   if (is_exec && client.watches && !call.await_quiet()) return false;
   if (is_exec && !QUORATE_BROKEN("shed_transaction")) end_transaction(call);

@@ -158,6 +158,13 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
     return sender.advance(&request, now);
   }
   note_effects(request, reply, unnamed_messages, now);
+  if (request.trouble.unless_repeat && reply.starts_with('-') &&
+      resp::reason_of(reply) == Reason::kOverloaded) {
+    request.trouble.last_word = std::move(request.trouble.unless_repeat);
+    Request* const later = request.later;
+    sender.settle_as_not_run(request, now);
+    return sender.advance(later, now);
+  }
   if (command.timeout.offset != 0 && is_null(reply) && now < command.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");
     start_afresh(request);

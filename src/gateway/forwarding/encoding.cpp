@@ -18,7 +18,7 @@ std::vector<std::string_view> switches_of(const Request& request) {
     words.emplace_back("WATCHED");
   if (command.route == Command::kByKeys) words.emplace_back("MESSAGES");
   if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
-  if (command.only_if_repeat) words.emplace_back("REPEAT");
+  if (command.only_if_repeat || request.trouble.unless_repeat) words.emplace_back("REPEAT");
   if (command.tracked) words.emplace_back("TRACK");
   if (const std::uint64_t& writer = request.origin->writer;
       command.kind == Command::Kind::kWrite && writer != 0)

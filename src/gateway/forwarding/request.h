@@ -61,6 +61,8 @@ class Request : Command {
     std::unique_ptr<Address> broken_by;  // The node that closed the link of the last send.
     // An error that every new send would get. It is given once no earlier send can run.
     std::unique_ptr<resp::Refusal> last_word;
+    // Its error, unless its shard finds that its ONCE has run. Only the shard knows, so it is still sent.
+    std::unique_ptr<resp::Refusal> unless_repeat;
   };
   struct LargeReply {
     std::size_t bytes = 0;       // Once a node has refused the request for them.

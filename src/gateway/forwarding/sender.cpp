@@ -6,6 +6,7 @@
 #include "gateway/forwarding/encoding.h"
 #include "gateway/forwarding/slow_requests.h"
 #include "gateway/forwarding/timing.h"
+#include "resp/errors.h"
 
 namespace quorate::gateway {
 namespace {
@@ -345,6 +346,11 @@ void Sender::give_up(Request& request, Instant now) {
     origin.order.cancels.add({request.session->id(), request.sequence, request.last_send.floor, 0,
                               request.stamp, target_of(request, map_)});
     error = as_doubt(error);
+  } else if (command.has_once && !request.trouble.last_word &&
+             resp::is_kind_of(error.reason, resp::Reason::kTryAgain)) {
+    // No primary has said that the token is unused.
+    origin.doubted = true;
+    error = resp::refused_repeat(error.text);
   }
   if (request.writes() && (command.runs_others || !command.publishes))
     origin.on_write_failed(command.ticket, request.in_doubt());

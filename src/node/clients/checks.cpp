@@ -17,6 +17,12 @@ bool runs_during_restore(const Offer& offer) {
          offer.has(commands::kDuringRestore);
 }
 
+// It has no key, and its order matters to the requests for every slot. A gateway keeps that order itself.
+bool spans_slots(const Offer& offer) {
+  return !offer.need.slot && offer.need.confirmed() && !offer.client.gateway &&
+         !offer.has(commands::kAdmin) && !runs_during_restore(offer);
+}
+
 // EXEC has the stake of the commands that it runs, which may have been queued long before.
 LoginStake stake_in(const Offer& offer) {
   if (offer.client.blocked) return LoginStake::kNone;
@@ -35,6 +41,13 @@ template <auto... kChecks>
 }
 
 Verdict Checks::judge(const Offer& offer) {
+  const Verdict verdict = run_checks(offer);
+  if (const auto* const refusal = std::get_if<Refuse>(&verdict)) [[unlikely]]
+    note_refused(offer, refusal->reason);
+  return verdict;
+}
+
+[[gnu::always_inline]] inline Verdict Checks::run_checks(const Offer& offer) {
   // clang-format off
   return first_objection<&Checks::check_output,
                          &Checks::check_protocol,
@@ -116,7 +129,7 @@ inline Verdict Checks::check_held_messages(const Offer& offer) {
 inline Verdict Checks::check_publishing_order(const Offer& offer) {
   const Connection& client = offer.client;
   if (client.is_behind_refused_write() && offer.has(commands::kPublishes) &&
-      !client.is_behind_refusal(offer.request.slot.value_or(kSlotCount))) [[unlikely]]
+      !(offer.request.slot && client.is_behind_refusal(offer.request.slot))) [[unlikely]]
     return Refuse{Reason::kBehindRefusedWrite};
   return Run{};
 }
@@ -147,7 +160,6 @@ inline Verdict Checks::check_membership(const Offer& offer) {
   const LoginVerdict verdict = login_verdict(client, offer.now);
   if (verdict == LoginVerdict::kRun) return Run{};
   if (verdict == LoginVerdict::kRefuse) {
-    client.note_refusal({Reason::kUnconfirmed, offer.need.slot});
     return Refuse{client.stake == LoginStake::kOperation ? Reason::kOperatorUnproven
                                                          : Reason::kLoginUnconfirmed};
   }
@@ -184,16 +196,13 @@ inline Verdict Checks::check_coverage(const Offer& offer) {
                  .keeps_own_order = client.gateway && offer.need.access == commands::Access::kRead,
                  .of_migration = client.is_of_migration(),
                  .may_be_stale = client.stale_reads || offer.need.access == commands::Access::kRoute,
-                 .in_any_role = offer.has(commands::kInAnyRole)};
+                 .in_any_role = offer.has(commands::kInAnyRole),
+                 .spans_slots = spans_slots(offer)};
   const serving::Decision decision = service_.admit(client, client.need, offer.now);
   if (std::holds_alternative<serving::Run>(decision)) [[likely]]
     return Run{};
   if (std::holds_alternative<serving::Wait>(decision)) return Wait{Connection::State::kParked};
-  const Reason reason = std::get<serving::Refusal>(decision).reason;
-  note_consequences(offer, reason);
-  if (!offer.need.repeats || reason == Reason::kMoved) return Refuse{reason};
-  client.doubted = true;
-  return Refuse{Reason::kUnconfirmedWrite};
+  return Refuse{std::get<serving::Refusal>(decision).reason};
 }
 
 // A migration's write may arrive after its hold has ended, when the slot has other clients.
@@ -211,23 +220,25 @@ inline Verdict Checks::check_coverage(const Offer& offer) {
 inline bool Checks::may_overtake(const Offer& offer) const {
   const Connection& client = offer.client;
   const commands::Prepared& request = offer.request;
-  return request.slot && client.is_behind_refusal(*request.slot) &&
-         request.fault == commands::Prepared::Fault::kNone && request.command->only_reads_or_deletes() &&
-         !client.in_multi && !client.is_behind_refused_key(*request.slot, executor_.keys_to_read(request));
-}
-
-void Checks::note_refused(const Offer& offer, Reason reason) {
-  offer.client.note_refusal({reason, offer.need.slot});
-  note_consequences(offer, reason);
+  if (!offer.need.slot) return !offer.writes();
+  return request.slot && client.is_behind_refusal(request.slot) &&
+         request.fault == commands::Prepared::Fault::kNone &&
+         (request.command->only_reads_or_deletes() || offer.need.repeats) && !client.in_multi &&
+         !client.is_behind_refused_key(*request.slot, executor_.keys_to_read(request, offer.need.repeats));
 }
 
 // A refusal inside a transaction is one of all its commands. A gateway orders its clients' messages itself.
-void Checks::note_consequences(const Offer& offer, Reason reason) {
+void Checks::note_refused(const Offer& offer, Reason reason) {
   Connection& client = offer.client;
+  const std::optional<Slot> slot = offer.need.slot;
+  // Shedding refuses a whole stretch of input, and no request depends on a message.
+  if (!offer.is_gated() || reason == Reason::kOverloaded || reason == Reason::kBehindRefusedWrite) return;
   if (offer.writes() && !client.gateway) client.note_refused_write();
-  if (reason == Reason::kOutOfMemory)
-    client.note_refused_keys(*offer.need.slot,
-                             client.in_multi ? std::nullopt : executor_.keys_to_read(offer.request));
+  if (!slot && !spans_slots(offer)) return;
+  // If each refusal prolonged the one that caused it, a client that never pauses would be refused for good.
+  if (!client.is_behind_refusal(slot)) client.note_refusal({reason, slot});
+  if (reason == Reason::kOutOfMemory && (slot || offer.has(commands::kRunsOthers | commands::kFlushes)))
+    client.note_refused_keys(slot, client.in_multi ? std::nullopt : executor_.keys_to_read(offer.request));
 }
 
 }  // namespace quorate::node

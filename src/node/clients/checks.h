@@ -53,8 +53,8 @@ class Checks {
 
   // Unless the request is to wait, the caller must do as it is told.
   Verdict judge(const Offer& offer);
-  // For a request with a slot that the executor has refused after all. It keeps later requests from
-  // overtaking it.
+  // Keeps later requests from overtaking a refused one. judge() calls it for each of its refusals, so it is
+  // public only for those of the executor.
   void note_refused(const Offer& offer, resp::Reason reason);
 
   bool is_congested(const Connection& client) const {
@@ -84,6 +84,7 @@ class Checks {
 
   template <auto... kChecks>
   Verdict first_objection(const Offer& offer);
+  Verdict run_checks(const Offer& offer);
 
   Verdict check_output(const Offer& offer);
   Verdict check_protocol(const Offer& offer);
@@ -100,7 +101,6 @@ class Checks {
   Verdict check_migration(const Offer& offer);
 
   bool may_overtake(const Offer& offer) const;
-  void note_consequences(const Offer& offer, resp::Reason reason);
 
   commands::Executor& executor_;
   const replication::ShardCopy& replica_;

@@ -34,7 +34,8 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
       slow_log_(slow_log),
       stats_(stats),
       resends_(executor.parts().table),
-      checks_(executor, replica, service, clients, stats) {
+      checks_(executor, replica, service, clients, stats),
+      repeats_(executor, service) {
   stats_.command_time.resize(executor_.commands().size());
 }
 
@@ -232,9 +233,12 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   client.waiting_since = kNever;
   executing_ = &client;
   executed_request_ = &request;
+  const bool may_repeat = repeats_.note(client, request, now_);
   commands::Outcome outcome = executor_.execute(client, request, out);
   if (executor_.has_messages()) [[unlikely]]
     outcome.entries = executor_.route_messages(outcome.entries, mark, out);
+  if (may_repeat) [[unlikely]]
+    repeats_.mend_reply(client, request, mark);
   executing_ = nullptr;
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
@@ -251,7 +255,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
     barrier = replies_.barrier_for_messages(client, barrier);
 
   if (!woken) record_time(client, request, outcome.entries.empty() && out.size() - mark <= kLargestBrief);
-  if ((outcome.out_of_memory || outcome.needed_stopped_slot) && need.slot) [[unlikely]] {
+  if (outcome.out_of_memory || outcome.needed_stopped_slot) [[unlikely]] {
     checks_.note_refused({client, woken ? Prepared() : request, need, now_},
                          outcome.needed_stopped_slot ? Reason::kBehindRedirect : Reason::kOutOfMemory);
   }
@@ -303,16 +307,18 @@ void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   // A gateway reports those that it passes on.
   if (verdict.reason == Reason::kOverloaded && !client.gateway)
     ++stats_.requests_shed[std::string(client.user_name())];
-  write_refusal(client, {verdict.reason, offer.need.slot});
+  const bool may_repeat = verdict.reason != Reason::kMoved && repeats_.note(client, offer.request, now_);
+  write_refusal(client, {verdict.reason, offer.need.slot}, may_repeat);
   executor_.refused(client, offer.request);
   apply_reply_mode(client, mark);
   // Only WAIT can tell a client that gets no replies.
-  client.doubted |= may_write && client.out().size() == mark;
+  client.doubted |= (may_repeat && !client.gateway) || (may_write && client.out().size() == mark);
   replies_.pass(client, client.out().size() - mark);
 }
 
-void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal) {
-  const resp::Refusal error = service_.router.error(refusal);
+void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal, bool may_repeat) {
+  resp::Refusal error = service_.router.error(refusal);
+  if (may_repeat) error = resp::refused_repeat(error.text);
   ++executor_.errors()[std::string(word_of(error.reason))];
   resp::write_refusal(client.out(), error, client.takes_codes());
 }

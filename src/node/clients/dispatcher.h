@@ -9,6 +9,7 @@
 #include "node/clients/checks.h"
 #include "node/clients/clients.h"
 #include "node/clients/first_write.h"
+#include "node/clients/repeats.h"
 #include "node/clients/sender.h"
 #include "node/clients/slow_log.h"
 #include "resp/load_notice.h"
@@ -27,7 +28,7 @@ class Dispatcher {
   void on_end_of_input(Connection& client);
   void on_broken(Connection& client);
   std::uint64_t input_end(const Connection& client);
-  void write_refusal(Connection& client, const serving::Refusal& refusal);
+  void write_refusal(Connection& client, const serving::Refusal& refusal, bool may_repeat = false);
   void count_output(std::size_t bytes) { stats_.client_bytes_out += bytes; }
   // Takes the input of a connection that begins with an HTTP request, and returns how much it consumed.
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
@@ -155,6 +156,7 @@ class Dispatcher {
   std::uint64_t work_done_ = 0;
   FirstWrite first_write_;
   Checks checks_;
+  Repeats repeats_;
 };
 
 }  // namespace quorate::node
