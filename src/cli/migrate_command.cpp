@@ -41,7 +41,8 @@ int run_migration(const MigrateOptions& options) {
   if (options.replace && options.compare)
     throw std::invalid_argument("--compare changes nothing, so it takes no --replace");
   const migrate::Side from = options.from.side(migrate::Side::Use::kSource),
-                      to = options.to.side(migrate::Side::Use::kTarget);
+                      to = options.to.side(options.compare ? migrate::Side::Use::kComparedTarget
+                                                           : migrate::Side::Use::kTarget);
   migrate::Job job{from,
                    to,
                    options.follow    ? Mode::kFollow

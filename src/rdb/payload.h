@@ -48,6 +48,7 @@ Value read_libraries(std::string_view payload);
 // These look at the type alone.
 bool holds_string(std::string_view payload);
 bool holds_hash(std::string_view payload);
+bool holds_expiring_fields(std::string_view payload);
 bool holds_stream(std::string_view payload);
 // Throws Unsupported.
 std::string write_payload(const Value& value, Dialect dialect);

@@ -171,7 +171,13 @@ bool holds_hash(std::string_view payload) {
   if (payload.empty()) return false;
   const auto type = static_cast<Type>(payload.front());
   return type == Type::kHash || type == Type::kHashZiplist || type == Type::kHashListpack ||
-         (type >= Type::kValkeyHashWithDeadlines && type <= Type::kHashListpackWithDeadlines);
+         holds_expiring_fields(payload);
+}
+
+bool holds_expiring_fields(std::string_view payload) {
+  if (payload.empty()) return false;
+  const auto type = static_cast<Type>(payload.front());
+  return type >= Type::kValkeyHashWithDeadlines && type <= Type::kHashListpackWithDeadlines;
 }
 
 Value read_payload(std::string_view payload) {

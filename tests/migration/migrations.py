@@ -17,8 +17,7 @@ def migrate(source, target, *options, **keywords):
 
 class Following(Process):
     def __init__(self, source, target, folder, *options, env=None):
-        super().__init__(folder / "migrate.log")
-        self.log_path.unlink(missing_ok=True)
+        super().__init__(folder / f"migrate-{len(list(folder.glob('migrate-*.log')))}.log")
         self.spawn(
             [
                 QUORATE,

@@ -206,6 +206,18 @@ def test_a_stray_write_that_a_reset_of_the_counts_hides_is_found(make_peers, mak
     assert migration.terminate() == 1 and ours[0].call("SET", "wallet", 800) == "OK"
 
 
+def test_a_keys_problem_ends_with_a_flush_of_the_source(make_peers, make_cluster, follow):
+    (node,), (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
+    assert node.call("SET", "wallet", 900) == "OK"
+    migration = ready(follow, [node], [peer])
+    with peer.connect() as connection:
+        connection.pipeline([("MULTI",), ("DEL", "wallet"), ("CONFIG", "RESETSTAT"), ("EXEC",)])
+    migration.wait_for('Problem: the key "wallet"')
+    assert node.call("FLUSHALL") == "OK"
+    migration.wait_for("(?s)many keys changed.*Ready for")
+    migration.finish()
+
+
 def test_replace_deletes_before_it_takes_over_since_an_heir_may_get_only_the_start(make_cluster):
     with make_cluster(shards=1, replicas=0).primary().connect() as node:
 

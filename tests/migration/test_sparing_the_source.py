@@ -19,13 +19,13 @@ def carried(source, target, *commands):
 def test_a_source_does_not_wait_for_the_migration_when_it_shuts_down(make_peers, make_cluster, follow):
     (peer,), ours = make_peers(shutdown_timeout=3600), make_cluster(shards=1, replicas=0).nodes
     migration = ready(follow, [peer], ours)
-    peer.call("SET", "key", 1)
+    assert peer.call("SET", "key", 1) == peer.call("CONFIG", "SET", "shutdown-on-sigterm", "save") == "OK"
     assert peer.terminate() == 0
     peer.start()
     peer.call("SET", "after", 1)
     migration.wait_ready()
     migration.finish()
-    assert_same([peer], ours, at_least=1)
+    assert_same([peer], ours, at_least=2)
 
 
 def test_the_migration_does_not_stand_in_for_a_lost_replica(make_peers, make_cluster, follow):

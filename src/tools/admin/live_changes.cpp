@@ -102,14 +102,24 @@ std::size_t ask_all(EveryNode& nodes, const Command& command, const std::string&
   return count;
 }
 
+Command setting_action(const std::optional<std::string>& value) {
+  return value ? Command{"SET", *value} : Command{"RESET"};
+}
+
+std::string setting_outcome(const std::string& name, const std::optional<std::string>& value) {
+  return fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value");
+}
+
+bool was_superseded(const EveryNode::Node& node) {
+  return node.client && resp::reason_of(node.reply.text) == resp::Reason::kSuperseded;
+}
+
 // A change that failed may lie on a node that is away, and must not outrank this one when it returns. So no
 // version is written anywhere until the one below it is on a majority. A hidden change is then one version
 // above the latest that was read, at most, and this one goes two above. Returns the last command to send.
 Command climb(EveryNode& nodes, const std::string& family, const std::string& name, const Shared& latest,
               const Command& action) {
-  const auto reached = [](const EveryNode::Node& node) {
-    return node.obeyed() || (node.client && resp::reason_of(node.reply.text) == resp::Reason::kSuperseded);
-  };
+  const auto reached = [](const EveryNode::Node& node) { return node.obeyed() || was_superseded(node); };
   const bool settled = latest.version == 0 || latest.holders > nodes.nodes().size() / 2;
   const std::int64_t last = latest.version + (latest.all_answered ? 1 : 2);
   for (std::int64_t version = latest.version + (settled ? 1 : 0); version < last; ++version) {
@@ -292,15 +302,34 @@ void list_shared_users(EveryNode& nodes) {
 
 void share_setting(EveryNode& nodes, const std::string& typed, const std::optional<std::string>& value,
                    bool force) {
-  const Command action = value ? Command{"SET", *value} : Command{"RESET"};
+  const Command action = setting_action(value);
   const std::string name = nodes.ask_first(share_command("CONFIG", typed, 0, action)).elements.at(0).text;
   if (!force) require_harmless(nodes, share_command("CONFIG", name, 0, action));
   const Shared latest = read_one(nodes, "CONFIG", name);
-  const std::string outcome =
-      fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value");
+  const std::string outcome = setting_outcome(name, value);
   const std::size_t count = ask_all(nodes, climb(nodes, "CONFIG", name, latest, action), outcome);
   if (name == "ack-after") await_syncing_shards(nodes);
   print_outcome(nodes, count, outcome);
+}
+
+std::int64_t version_of_setting(EveryNode& nodes, const std::string& name) {
+  return read_one(nodes, "CONFIG", name).version;
+}
+
+// It always climbs two versions. So of two changes that begin at the same one, the later is refused its first
+// step if the earlier has ended, and is otherwise no different from it.
+bool share_setting_after(EveryNode& nodes, const std::string& name, const std::optional<std::string>& value,
+                         std::int64_t& version) {
+  Shared latest = read_one(nodes, "CONFIG", name);
+  if (latest.version > version) return false;
+  latest.all_answered = false;
+  version = std::max(version, latest.version + 1);
+  const Command last = climb(nodes, "CONFIG", name, latest, setting_action(value));
+  if (std::ranges::any_of(nodes.nodes(), was_superseded)) return false;
+  version = std::max(version, latest.version + 2);
+  const std::string outcome = setting_outcome(name, value);
+  print_outcome(nodes, ask_all(nodes, last, outcome), outcome);
+  return true;
 }
 
 void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access) {

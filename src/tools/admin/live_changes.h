@@ -2,6 +2,7 @@
 // what it did, and throws std::runtime_error if it could not.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,13 @@ void list_shared_settings(EveryNode& nodes);
 // With no value, each node goes back to its own. A limit goes below its use only by `force`.
 void share_setting(EveryNode& nodes, const std::string& name, const std::optional<std::string>& value,
                    bool force = false);
+
+// Each change to a shared setting raises this. It is zero before the first.
+std::int64_t version_of_setting(EveryNode& nodes, const std::string& name);
+// As share_setting(), but returns false if someone else has changed the setting since `version`, or does so
+// meanwhile. Even if it throws, it leaves `version` at the highest that it has sent.
+bool share_setting_after(EveryNode& nodes, const std::string& name, const std::optional<std::string>& value,
+                         std::int64_t& version);
 
 struct UserChange {
   enum class Kind { kApplyRules, kDelete, kReset };

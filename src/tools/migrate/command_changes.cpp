@@ -18,10 +18,11 @@ bool among(std::string_view name, std::initializer_list<std::string_view> names)
 }
 
 // These change their one key in the same way on every server, in the form in which they are replicated.
+// ZREMRANGEBYLEX does not: among unequal scores, what it removes depends on the server's own structure.
 bool is_replayable(std::string_view name) {
   // clang-format off
   return among(name, {"sadd", "srem", "zadd", "zrem", "zincrby", "zpopmin", "zpopmax", "geoadd", "zremrangebyrank",
-                      "zremrangebyscore", "zremrangebylex", "lpush", "rpush", "lpushx", "rpushx", "lpop", "rpop", "lset",
+                      "zremrangebyscore", "lpush", "rpush", "lpushx", "rpushx", "lpop", "rpop", "lset",
                       "lrem", "ltrim", "linsert", "append", "setrange", "setbit", "xadd", "xdel", "xtrim",
                       "xack", "xclaim", "xgroup", "xsetid", "pexpireat", "persist"});
   // clang-format on
@@ -45,8 +46,11 @@ std::optional<std::vector<std::string>> fields_of(std::string_view name, Command
 
 }  // namespace
 
-CommandChanges::CommandChanges(const Side& side, client::Client& client)
-    : side_(side), client_(client), tells_entries_read_(side.rdb_version() >= rdb::kRedis72) {}
+CommandChanges::CommandChanges(const Side& side, client::Client& client, std::optional<std::string>& database)
+    : side_(side),
+      client_(client),
+      tells_entries_read_(side.rdb_version() >= rdb::kRedis72),
+      database_(database) {}
 
 void CommandChanges::report(Words words, std::uint64_t offset, ChangeListener& listener) {
   if (words.empty()) return;
@@ -58,16 +62,21 @@ void CommandChanges::report(Words words, std::uint64_t offset, ChangeListener& l
   if (name == "function") return listener.functions_changed();
   if (among(name, {"flushall", "flushdb"})) return listener.anything_changed();
   const std::vector<std::string> keys = keys_of(name, words);
-  if (database_ != "0" || among(name, {"move", "swapdb"})) {
+  if ((database_ && database_ != "0") || among(name, {"move", "swapdb"})) {
     throw std::runtime_error(fmt::format(
-        "the source has written to a database other than 0, which cannot be carried: it ran {}{} in db{}",
-        name, keys.empty() ? "" : " on " + shown_key(keys.front()), database_));
+        "the source has written to a database other than 0, which cannot be carried: it ran {}{}{}", name,
+        keys.empty() ? "" : " on " + shown_key(keys.front()), database_ ? " in db" + *database_ : ""));
   }
   if (keys.empty()) return listener.anything_changed();
   for (const std::string& key : keys) {
-    listener.key_changed(listener.wants_replay(key)
-                             ? Change{key, offset, replay_of(name, words, key), fields_of(name, words)}
-                             : Change{key, offset});
+    Change change{key, offset};
+    if (listener.wants_replay(key)) {
+      // A key or field is read from database 0, which is right wherever the command ran. A replay is not.
+      change.fields = fields_of(name, words);
+      if (database_) change.replay = replay_of(name, words, key);
+      missed_database_ |= !database_ && (!change.fields || change.fields->empty());
+    }
+    listener.key_changed(std::move(change));
   }
 }
 

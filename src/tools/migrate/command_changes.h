@@ -14,11 +14,13 @@ class CommandChanges {
  public:
   using Words = std::span<const std::string_view>;
 
-  // It asks its questions through `client`.
-  CommandChanges(const Side& side, client::Client& client);
+  // It asks its questions through `client`, and keeps `database` up to date, as in FeedPosition.
+  CommandChanges(const Side& side, client::Client& client, std::optional<std::string>& database);
 
   // Throws std::runtime_error for a write to a database other than 0.
   void report(Words words, std::uint64_t offset, ChangeListener& listener);
+  // Whether a large key had to be copied again, only because the database is not known.
+  bool misses_database() const { return missed_database_ && !database_; }
 
  private:
   // As COMMAND INFO gives them.
@@ -38,7 +40,8 @@ class CommandChanges {
   client::Client& client_;
   const bool tells_entries_read_;
   absl::flat_hash_map<std::string, KeyPlaces> places_;
-  std::string database_ = "0";
+  std::optional<std::string>& database_;
+  bool missed_database_ = false;
 };
 
 }  // namespace quorate::migrate

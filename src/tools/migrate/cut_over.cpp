@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "os/clock.h"
-#include "tools/admin/session.h"
+#include "tools/migrate/source_history.h"
 #include "tools/migrate/survey.h"
 
 namespace quorate::migrate {
@@ -22,12 +22,7 @@ Obstacles or_error(std::string_view what, absl::FunctionRef<Obstacles()> look) t
   return {fmt::format("{}: {}", what, error.what())};
 }
 
-// Quorate loses writes only in a recovery, which also gives a cluster that has lost its roll a new id.
-std::string lineage_of(const Side& side) {
-  if (!side.is_quorate()) return "";
-  const tools::Json status = tools::Session(side.shards().front().primary, side.access()).status();
-  return status.at("cluster").dump() + status.value("recoveries", tools::Json::array()).dump();
-}
+std::string lineage_of_target(const Job& job) { return lineage_of(job.to, job.to.shards().front().primary); }
 
 }  // namespace
 
@@ -35,7 +30,7 @@ CutOver::CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardPro
     : job_(job),
       slots_(std::move(slots)),
       shards_(shards),
-      lineage_(job.mode == Mode::kCompare ? "" : lineage_of(job.to)),
+      lineage_(job.mode == Mode::kCompare ? "" : lineage_of_target(job)),
       guard_(job.mode == Mode::kCompare ? nullptr : TargetGuard::take(job)) {}
 
 Phase CutOver::slowest_phase() const {
@@ -53,7 +48,7 @@ Obstacles CutOver::inspect_sides(bool with_libraries) {
     const Survey from(job_.from, sources, kInspectionTimeout),
         to(job_.to, job_.to.shards(), kInspectionTimeout);
     Obstacles found = job_.mode == Mode::kCompare ? unseen_differences(from, to) : unseen_losses(from, to);
-    if (!lineage_.empty() && lineage_of(job_.to) != lineage_) {
+    if (!lineage_.empty() && lineage_of_target(job_) != lineage_) {
       found.emplace_back(
           "the target has been recovered or created anew, and may have lost keys. Empty it, and run the "
           "migration again");
@@ -87,7 +82,7 @@ Obstacles CutOver::lower_write_block() {
       "exit quorate unfence does",
       [&] { return write_block_->lower(), Obstacles(); });
   if (std::exchange(write_block_left_, !found.empty()) && found.empty())
-    fmt::print("The source takes writes again.\n");
+    fmt::print("This command's fence at the source is gone.\n");
   return found;
 }
 

@@ -60,7 +60,10 @@ class QuorateFeed final : public Feed {
 class RedisFeed final : public Feed {
  public:
   RedisFeed(const Side& side, const Address& primary, const std::optional<FeedPosition>& earlier)
-      : Feed(side, primary), asker_(side.connect(primary)), commands_(side, asker_) {
+      : Feed(side, primary),
+        side_(side),
+        asker_(side.connect(primary)),
+        commands_(side, asker_, position_.database) {
     keep_out_of_the_way();
     auto replication = info(client_, "replication");
     if (replication["role"] != "master")
@@ -69,9 +72,7 @@ class RedisFeed final : public Feed {
     position_ = earlier.value_or(
         FeedPosition{replication["master_replid"],
                      parse_decimal<std::uint64_t>(replication["master_repl_offset"]).value_or(0)});
-    insist(client_, {"REPLCONF", "capa", "eof", "capa", "psync2"});
-    insist(client_, {"REPLCONF", "rdb-filter-only", ""});
-    client_.queue({"PSYNC", position_.history, std::to_string(position_.offset + 1)});
+    ask_for_stream(client_, position_.history, std::to_string(position_.offset + 1));
     const std::string answer = line();
     if (answer.starts_with("+CONTINUE ")) {
       position_.history = answer.substr(answer.find(' ') + 1);
@@ -106,11 +107,29 @@ class RedisFeed final : public Feed {
       client_.consume(size);
     }
     if (os::now() > looked_at_ + kLookAtServerEvery) keep_out_of_the_way();
+    prompt_for_database();
   }
 
  private:
   static constexpr Duration kAcknowledgeEvery = 100ms;
   static constexpr Duration kLookAtServerEvery = 100ms;
+
+  static void ask_for_stream(client::Client& primary, const std::string& history, const std::string& offset) {
+    insist(primary, {"REPLCONF", "capa", "eof", "capa", "psync2"});
+    insist(primary, {"REPLCONF", "rdb-filter-only", ""});
+    primary.queue({"PSYNC", history, offset});
+    primary.flush();
+  }
+
+  // A primary names the database again once any replica has begun a full synchronization. That costs it a
+  // fork, so it is asked only when replays are wanted, and only once.
+  void prompt_for_database() {
+    if (commands_.misses_database() && !std::exchange(prompted_, true))
+      ask_for_stream(prompter_.emplace(side_.connect(primary())), "?", "-1");
+    if (!prompter_ || !prompter_->has_input({})) return;
+    prompter_->read_more();
+    if (prompter_->unread().find_first_not_of('\n') != std::string_view::npos) prompter_.reset();
+  }
 
   // The primary takes the feed for a replica. This ends the feed when that would change what it does.
   void keep_out_of_the_way() {
@@ -188,7 +207,10 @@ class RedisFeed final : public Feed {
     return true;
   }
 
+  const Side& side_;
   client::Client asker_;
+  std::optional<client::Client> prompter_;
+  bool prompted_ = false;
   CommandChanges commands_;
   std::vector<std::string_view> words_;
   Instant acknowledged_at_{};

@@ -30,6 +30,8 @@ class ChangeListener {
 struct FeedPosition {
   std::string history;
   std::uint64_t offset = 0;
+  // The one that a Redis or Valkey stream has selected there. The stream names it only when it changes.
+  std::optional<std::string> database;
 
   friend bool operator==(const FeedPosition&, const FeedPosition&) = default;
 };

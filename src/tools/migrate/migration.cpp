@@ -248,7 +248,8 @@ bool check_holds(const Job& job, const Survey& target) {
 }
 
 std::string what_is_left(const Side& target) {
-  if (!target.is_quorate()) return "Empty the target before another try";
+  if (!target.is_quorate())
+    return "Empty the target before another try, unless a later migration has taken it";
   return fmt::format(
       "The target withholds what was copied. To try again, add --replace. To serve it as it is, run: quorate "
       "accept {}",

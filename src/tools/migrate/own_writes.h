@@ -1,58 +1,39 @@
-// Counts the writes that a migration has made at its target, as the target's own statistics count them. Safe
-// from any thread.
+// Counts the writes that a migration may have made at a Redis or Valkey target, by the names that the
+// target's own statistics use. Safe from any thread.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <mutex>
 #include <shared_mutex>
-#include <vector>
 
-#include "base/slots.h"
+#include "client/cluster_client.h"
+#include "tools/migrate/side.h"
 
 namespace quorate::migrate {
 
+// Of the commands that a migration sends for keys.
+bool is_write(const Command& command);
+
 class OwnWrites {
  public:
-  struct Count {
-    std::uint64_t writes = 0;
-    std::uint64_t breaks = 0;  // Two counts of writes can be compared only if they agree in this.
-  };
+  using Send = absl::FunctionRef<std::vector<resp::Reply>()>;
 
-  // `work` sends writes to those slots, and notes each that succeeds. If it throws, some may have run
-  // unnoted.
-  void send(const SlotSet& slots, absl::FunctionRef<void()> work) {
-    std::unique_lock turn(turnstile_);
-    const std::shared_lock lock(in_flight_);
-    turn.unlock();
-    try {
-      work();
-    } catch (...) {
-      slots.for_each([&](Slot slot) { ++breaks_[slot]; });
-      throw;
-    }
-  }
-  void note(Slot slot) { ++writes_[slot]; }
-
-  void with_none_in_flight(absl::FunctionRef<void()> work) {
-    const std::lock_guard turn(turnstile_);
-    const std::lock_guard lock(in_flight_);
-    work();
-  }
-  Count count(const SlotSet& slots) const {
-    Count count;
-    slots.for_each([&](Slot slot) { count = {count.writes + writes_[slot], count.breaks + breaks_[slot]}; });
-    return count;
-  }
+  // Counts the commands that succeed, or all of them if `send` throws.
+  std::vector<resp::Reply> counting(const std::vector<client::Routed>& commands, Send send);
+  void with_none_in_flight(absl::FunctionRef<void()> work);
+  WriteCounts count(const SlotSet& slots) const;
+  // Whether a primary may have sent its replicas this command unasked, because of the migration's writes.
+  bool may_cause(const std::string& name) const;
 
  private:
-  using BySlot = std::vector<std::atomic<std::uint64_t>>;
+  void note(const client::Routed& routed);
 
   std::mutex turnstile_;  // So that senders which overlap cannot keep a count waiting for ever.
   std::shared_mutex in_flight_;
-  BySlot writes_ = BySlot(kSlotCount);
-  BySlot breaks_ = BySlot(kSlotCount);
+  mutable std::mutex mutex_;
+  std::map<std::string, std::vector<std::uint64_t>> by_slot_;
+  std::int64_t first_deadline_ = INT64_MAX;  // Of any key or field, in milliseconds.
 };
 
 }  // namespace quorate::migrate

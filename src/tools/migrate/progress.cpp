@@ -42,6 +42,12 @@ std::vector<std::string> Findings::some() const {
   return texts;
 }
 
+std::vector<std::string> Findings::subjects() const {
+  const std::lock_guard lock(mutex_);
+  const auto subjects = std::views::keys(texts_);
+  return {subjects.begin(), subjects.end()};
+}
+
 void Comparisons::request(const SlotSet& slots) {
   const std::lock_guard lock(mutex_);
   due_ = due_ | slots;

@@ -31,6 +31,7 @@ class Findings {
   bool contains(const std::string& subject) const;
   std::size_t size() const { return size_; }
   std::vector<std::string> some() const;
+  std::vector<std::string> subjects() const;
 
  private:
   mutable std::mutex mutex_;

@@ -61,12 +61,7 @@ void ShardMigration::step() {
 void ShardMigration::connect() {
   if (!source_) {
     source_.emplace(job_.from, slots_);
-    // A cursor may mean nothing to another process, and the old feed may seem to be ahead of it.
-    const std::string run = info(source_->client(), "server")["run_id"];
-    if (std::exchange(source_run_, run) != run) {
-      scan_ = {};
-      close_feed();
-    }
+    check_history();
   }
   source_->check_map();
   if (job_.mode != Mode::kFollow) return;
@@ -76,6 +71,34 @@ void ShardMigration::connect() {
   feed_ = Feed::open(job_.from, primary, position_);
   if (position_ && !feed_->resumed())
     start_again("the source no longer has every change since the last that was read");
+}
+
+// Nothing is read from a new connection before this, since a key that seems absent is deleted at the target.
+void ShardMigration::check_history() {
+  const SourceHistory present(job_.from, source_->client());
+  const bool same_process = history_ && present.same_process(*history_);
+  // A cursor may mean nothing to another process, and the old feed may seem to be ahead of it.
+  if (!same_process) {
+    scan_ = {};
+    close_feed();
+  }
+  const std::optional<FeedPosition> read = feed_ ? feed_->position() : position_;
+  if (read) history_->reached(read->history, read->offset);
+  // A server that nobody follows renames its stream when a replica first comes.
+  const bool continues = !history_ || present.continues(*history_) || (same_process && !read);
+  if (!continues && target_.was_written()) {
+    throw std::runtime_error(
+        fmt::format("slots {:.80} of the source may have lost their data, as in a restart or a recovery of "
+                    "{}. The target "
+                    "may have the only copy, so the migration has stopped, and has deleted none of it",
+                    slots_.text(), source_->client().address().text()));
+  }
+  if (!continues) {
+    feed_.reset();
+    position_.reset();
+    if (job_.mode != Mode::kCompare) start_again("the source has started afresh");
+  }
+  history_ = present;
 }
 
 void ShardMigration::close_feed() {
@@ -102,6 +125,10 @@ void ShardMigration::start_again(std::string_view why) {
   copier_.after_failure();
   functions_due_ = true;
   suspects_.clear();
+  // A key that has a problem may be gone, and neither side would list it any more.
+  for (const std::string& key : job_.progress.keys.subjects()) {
+    if (slots_.contains(key_slot(key))) copier_.changed({key});
+  }
   enter(Phase::kSweeping);
 }
 

@@ -3,6 +3,7 @@
 
 #include "tools/migrate/functions.h"
 #include "tools/migrate/key_copier.h"
+#include "tools/migrate/source_history.h"
 
 namespace quorate::migrate {
 
@@ -22,8 +23,8 @@ struct Job {
       0;  // How often a cut-over has taken the source's writes to have stopped.
   std::atomic<bool> stopping = false;
   Progress progress;
-  OwnWrites own_writes;
   Comparisons comparisons;
+  WriteAudit audit{to};  // Unused for a Quorate target.
 };
 
 class ShardMigration : ChangeListener {
@@ -37,6 +38,7 @@ class ShardMigration : ChangeListener {
  private:
   void step();
   void connect();
+  void check_history();
   void close_feed();
   void after_failure();
   void start_again(std::string_view why);
@@ -55,8 +57,8 @@ class ShardMigration : ChangeListener {
   const SlotSet slots_;
   ShardProgress& progress_;
   std::optional<Source> source_;
-  std::string source_run_;
-  Target target_{job_.to, slots_, job_.own_writes};
+  std::optional<SourceHistory> history_;  // Of the primary that was read last.
+  Target target_{job_.to, slots_, job_.audit};
   std::unique_ptr<Feed> feed_;
   std::optional<FeedPosition> position_;  // Of a feed that was lost.
   KeyCopier copier_{target_, job_.dialect, job_.max_rate, job_.progress};

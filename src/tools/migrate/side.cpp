@@ -120,12 +120,16 @@ Side::Side(const Address& seed, client::Access access, Use use) : seed_(seed), a
   clustered_ = info(client, "cluster")["cluster_enabled"] == "1";
   if (is_quorate()) client::SlotMap::fetch_owners(client).require_primaries(SlotSet::all());
   known_.add({seed});
+  if (!is_quorate() && use == Use::kTarget) {
+    connection_name_ = fmt::format("{}{:016x}", kConnectionPrefix, os::entropy());
+    access_.greeting = {"CLIENT", "SETNAME", connection_name_};
+  }
   if (clustered_) {
     // CLUSTER SLOTS leaves out a replica that has yet to get a write, and that one may be promoted.
     std::vector<Address> seeds{seed};
     for (const ClusterNode& node : nodes_of_cluster(client)) seeds.push_back(node.address);
     known_.add(seeds);
-    if (is_quorate() && use == Use::kTarget) seeds = join_nodes();
+    if (is_quorate() && use != Use::kSource) seeds = join_nodes();
     watcher_ = std::make_shared<client::MapWatcher>(seeds, access_);
     return;
   }

@@ -19,10 +19,14 @@ inline constexpr Duration kRequestTimeout = 20s;
 inline constexpr Duration kInspectionTimeout = 3s;
 // A write block adds this to a server's min-replicas-to-write.
 inline constexpr std::uint64_t kBlockingReplicas = 1'000'000;
+inline constexpr std::string_view kConnectionPrefix = "quorate-migrate-";
 inline constexpr std::string_view kSentinelChannel = "__sentinel__:hello";
 
 // Reasons why the cut-over would fail now.
 using Obstacles = std::vector<std::string>;
+
+// How often each command that may write has run, by its name.
+using WriteCounts = std::map<std::string, std::uint64_t>;
 
 // The fields of one section of INFO.
 std::map<std::string, std::string> info(client::Client& client, const std::string& section);
@@ -69,7 +73,7 @@ class KnownServers {
 
 class Side {
  public:
-  enum class Use { kSource, kTarget };
+  enum class Use { kSource, kTarget, kComparedTarget };
 
   // Throws std::runtime_error if the server cannot take part.
   Side(const Address& seed, client::Access access, Use use);
@@ -85,6 +89,8 @@ class Side {
   // Every connection to a Quorate target joins the migration with this token. It is empty for any other side,
   // and below the third protocol level.
   const std::string& token() const { return token_; }
+  // Every connection to a Redis or Valkey target has this name, by which a later migration finds it.
+  const std::string& connection_name() const { return connection_name_; }
 
   client::Client connect(const Address& node) const { return {node, access_, kRequestTimeout}; }
   // A server that is in no cluster counts as one shard with every slot.
@@ -102,6 +108,7 @@ class Side {
   Address seed_;
   client::Access access_;
   std::string token_;
+  std::string connection_name_;
   std::string product_;
   unsigned rdb_version_ = 0;
   bool clustered_ = false;

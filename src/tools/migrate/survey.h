@@ -28,7 +28,6 @@ struct Survey {
 
 // How often each command that may write has run without an error. In a stream, a deletion looks like an
 // expiry.
-using WriteCounts = std::map<std::string, std::uint64_t>;
 WriteCounts writes_run(client::Client& primary);
 std::uint64_t total(const WriteCounts& writes);
 std::vector<std::uint64_t> writes_run(const Side& side,

@@ -7,16 +7,10 @@ namespace {
 
 Slot first_slot(const Shard& shard) { return shard.slots.ranges().front().first; }
 
-// Of the commands that a migration sends for keys.
-bool is_write(const Command& command) {
-  const std::string& name = command[0];
-  return name != "DUMP" && name != "PEXPIRETIME" && name != "STRLEN";
-}
-
 }  // namespace
 
-Target::Target(const Side& side, SlotSet slots, OwnWrites& own_writes)
-    : side_(side), slots_(std::move(slots)), own_writes_(own_writes) {}
+Target::Target(const Side& side, SlotSet slots, WriteAudit& audit)
+    : side_(side), slots_(std::move(slots)), audit_(audit) {}
 
 std::vector<Shard> Target::shards() const {
   std::vector<Shard> shards = side_.shards();
@@ -32,27 +26,35 @@ auto Target::guarded(Work work) {
     return work();
   } catch (const client::Error&) {
     client_.reset();  // Some connections may have replies unread.
-    failed_ = true;
+    failed_ = audit_due_ = true;
     throw;
   }
 }
 
-std::vector<resp::Reply> Target::counted(const std::vector<client::Routed>& commands,
-                                         absl::FunctionRef<std::vector<resp::Reply>()> send) {
-  if (side_.is_quorate()) return send();
-  std::vector<resp::Reply> replies;
-  own_writes_.send(slots_, [&] {
-    replies = send();
-    for (std::size_t i = 0; i < commands.size(); ++i) {
-      if (!replies[i].is_error() && is_write(commands[i].command)) own_writes_.note(commands[i].slot);
-    }
-  });
-  return replies;
+// M4: every write passes through here. The connections are opened before the audit, so that a migration which
+// begins after the audit finds them, and closes them.
+std::vector<resp::Reply> Target::audited(const std::vector<client::Routed>& commands, OwnWrites::Send send) {
+  const bool writes = std::ranges::any_of(commands, is_write, &client::Routed::command);
+  was_written_ |= writes;
+  if (!writes || side_.is_quorate()) return send();
+  look_at_map();
+  if (audit_due_) {
+    for (const Shard& shard : written_) client_->client_for(first_slot(shard));
+    audit_.require_no_strays();
+    audit_due_ = false;
+  }
+  return audit_.own_writes().counting(commands, send);
+}
+
+void Target::look_at_map() {
+  if (const auto before = std::exchange(map_, side_.watcher()->map()); before == map_) return;
+  if (const std::vector<Shard> earlier = std::exchange(written_, shards()); earlier != written_)
+    failed_ = audit_due_ = true;
 }
 
 std::vector<resp::Reply> Target::run(const std::vector<client::Routed>& commands) {
   return guarded([&] {
-    std::vector<resp::Reply> replies = counted(commands, [&] { return client_->pipeline(commands); });
+    std::vector<resp::Reply> replies = audited(commands, [&] { return client_->pipeline(commands); });
     for (std::size_t i = 0; i < replies.size(); ++i)
       check_server(replies[i], kTarget, commands[i].command[1]);
     return replies;
@@ -72,7 +74,7 @@ std::vector<resp::Reply> Target::run_once(const std::vector<client::Routed>& com
     for (const client::Routed& command : commands) replies.push_back(owners[command.slot]->receive());
     return replies;
   };
-  return guarded([&] { return counted(commands, send); });
+  return guarded([&] { return audited(commands, send); });
 }
 
 std::vector<Dump> Target::read(const std::vector<Dump>& wanted) {
@@ -118,10 +120,7 @@ Keys Target::scan(std::size_t count) {
 
 bool Target::may_have_lost_writes() {
   if (side_.is_quorate()) return false;
-  if (const auto before = std::exchange(map_, side_.watcher()->map()); before != map_) {
-    const std::vector<Shard> earlier = std::exchange(written_, shards());
-    failed_ |= earlier != written_;
-  }
+  look_at_map();
   // A restart breaks the connection, and a failover changes the role.
   guarded([&] {
     for (const Shard& shard : written_) {

@@ -2,15 +2,15 @@
 #pragma once
 
 #include "client/cluster_client.h"
-#include "tools/migrate/own_writes.h"
 #include "tools/migrate/source.h"
+#include "tools/migrate/write_audit.h"
 
 namespace quorate::migrate {
 
 // Its methods throw client::Error when a request's outcome is unknown. It can be used again afterwards.
 class Target {
  public:
-  Target(const Side& side, SlotSet slots, OwnWrites& own_writes);
+  Target(const Side& side, SlotSet slots, WriteAudit& audit);
 
   // Each runs commands for keys, and gives the replies in order. One that is about the server is thrown.
   // The key must be a command's first argument.
@@ -30,20 +30,23 @@ class Target {
 
   // Redis and Valkey may lose acknowledged writes when a primary fails. This says, once, that one may have.
   bool may_have_lost_writes();
+  bool was_written() const { return was_written_; }  // By this object.
 
  private:
   template <typename Work>
   auto guarded(Work work);
-  std::vector<resp::Reply> counted(const std::vector<client::Routed>& commands,
-                                   absl::FunctionRef<std::vector<resp::Reply>()> send);
+  std::vector<resp::Reply> audited(const std::vector<client::Routed>& commands, OwnWrites::Send send);
+  void look_at_map();
 
   const Side& side_;
   const SlotSet slots_;
-  OwnWrites& own_writes_;
+  WriteAudit& audit_;
   std::optional<client::ClusterClient> client_;
   std::shared_ptr<const client::SlotMap> map_ = side_.watcher()->map();
   std::vector<Shard> written_ = shards();  // Where the writes so far have gone.
   bool failed_ = false;
+  bool audit_due_ = true;  // Since the last, it has lost a connection or turned to another primary.
+  bool was_written_ = false;
   std::vector<Shard> unscanned_;
   Scan scan_;
 };

@@ -4,11 +4,16 @@
 #include <fmt/core.h>
 
 #include "client/fan_out.h"
+#include "os/entropy.h"
 #include "tools/admin/live_changes.h"
 #include "tools/migrate/servers.h"
 
 namespace quorate::migrate {
 namespace {
+
+void say_that_another_has(const std::string& where) {
+  fmt::print("Someone else has changed the fence at {} since, so it stays as it is.\n", where);
+}
 
 // The cluster's setting read-only, which lasts and reaches nodes that are away.
 class QuorateWriteBlock final : public WriteBlock {
@@ -21,8 +26,13 @@ class QuorateWriteBlock final : public WriteBlock {
   }
   void raise() override {
     tools::EveryNode nodes = connect();
-    raised_ |= count_blocked(nodes).first == 0;
-    tools::share_setting(nodes, kName, "yes");
+    const std::int64_t found = tools::version_of_setting(nodes, kName);
+    raised_ = (raised_ && found <= version_) || count_blocked(nodes).first == 0;
+    version_ = std::max(version_, found);
+    if (!tools::share_setting_after(nodes, kName, "yes", version_)) {
+      raised_ = false;
+      throw std::runtime_error(fmt::format("someone else has changed {} meanwhile", kName));
+    }
     require_blocked(nodes);
   }
   void confirm() override {
@@ -30,7 +40,9 @@ class QuorateWriteBlock final : public WriteBlock {
     require_blocked(nodes);
   }
   void lower() override {
-    if (raised_) remove();
+    if (!raised_) return;
+    tools::EveryNode nodes = connect();
+    if (!tools::share_setting_after(nodes, kName, std::nullopt, version_)) say_that_another_has("the source");
     raised_ = false;
   }
   std::vector<std::string> keep() override { return {}; }
@@ -72,7 +84,8 @@ class QuorateWriteBlock final : public WriteBlock {
   }
 
   const Side& side_;
-  bool raised_ = false;
+  bool raised_ = false;       // The side took writes before this run blocked them.
+  std::int64_t version_ = 0;  // Of the setting. A higher one is someone else's.
 };
 
 // Asks each server for more replicas than it can have. Unlike CLIENT PAUSE, that parks no write for later,
@@ -84,7 +97,7 @@ class RedisWriteBlock final : public WriteBlock {
   void check() override {
     on_each([&](const Address& address, client::Client& server) {
       const Limits limits = read(server);
-      if (!locked([&] { return tried_.contains(address); })) write(server, limits);
+      if (!locked([&] { return tried_.contains(address); })) replace(server, limits, limits);
       locked([&] { return tried_.insert(address); });
     });
   }
@@ -92,10 +105,13 @@ class RedisWriteBlock final : public WriteBlock {
     blocked_.clear();
     on_each([&](const Address& address, client::Client& server) {
       locked([&] { return blocked_.insert(address); });
-      const Limits limits = read(server);
-      if (limits.blocked()) return;
-      locked([&] { return raised_.insert(address); });
-      write(server, limits.with_block());
+      const Limits found = read(server);
+      const Limits own = locked([&] {
+        const auto [raised, is_new] = raised_.try_emplace(address);
+        if (is_new || raised->second.own != found) raised->second = {found, found.with_new_block()};
+        return raised->second.own;
+      });
+      replace(server, found, own);
     });
   }
   void confirm() override {
@@ -110,10 +126,13 @@ class RedisWriteBlock final : public WriteBlock {
     if (raised_.empty()) return;
     on_each([&](const Address& address, client::Client& server) {
       if (!locked([&] { return raised_.contains(address); })) return;
-      lift(address, server);
+      const Raised raised = locked([&] { return raised_.at(address); });
+      const Limits found = read(server);
+      if (found == raised.own) put_back(server, found, raised.before);
+      if (found != raised.own && found != raised.before) say_that_another_has(address.text());
       locked([&] { return raised_.erase(address); });
     });
-    if (!raised_.empty()) throw std::runtime_error(servers_.all().at(*raised_.begin()).trouble);
+    if (!raised_.empty()) throw std::runtime_error(servers_.all().at(raised_.begin()->first).trouble);
   }
   std::vector<std::string> keep() override {
     std::vector<std::string> gaps;
@@ -125,7 +144,9 @@ class RedisWriteBlock final : public WriteBlock {
     return gaps;
   }
   void remove() override {
-    on_each(lift);
+    on_each([](const Address&, client::Client& server) {
+      if (const Limits found = read(server); found.blocked()) put_back(server, found, found.without_block());
+    });
     for (const auto& [address, server] : servers_.all()) {
       if (server.client) continue;
       throw std::runtime_error(
@@ -139,31 +160,60 @@ class RedisWriteBlock final : public WriteBlock {
   static constexpr const char* kReplicas = "min-replicas-to-write";
   static constexpr const char* kLag = "min-replicas-max-lag";
 
-  // A write block's number holds the earlier values, so that any later run can bring them back. A lag of 0
-  // turns the rule off, and is noted by adding the write block twice.
+  static constexpr std::uint64_t kMarks = 1000;  // The setting has room for little more.
+
+  // A write block's number holds the earlier values, so that any later run can bring them back. It adds a
+  // multiple of kBlockingReplicas, which is even if the lag was 0, as turns the rule off. The multiple is
+  // otherwise random, so that a run can tell its own write block from another's.
   struct Limits {
     bool blocked() const { return replicas >= kBlockingReplicas && lag != 0; }
-    Limits with_block() const {
-      return lag != 0 ? Limits{replicas + kBlockingReplicas, lag}
-                      : Limits{replicas + 2 * kBlockingReplicas, 10};
+    Limits with_new_block() const {
+      const Limits plain = blocked() ? without_block() : *this;
+      const std::uint64_t taken = blocked() ? (replicas / kBlockingReplicas - 1) / 2 : 0;
+      const std::uint64_t mark = (taken + 1 + os::entropy() % (kMarks - 1)) % kMarks;
+      const std::uint64_t multiple = 2 * mark + (plain.lag != 0 ? 1 : 2);
+      return {plain.replicas % kBlockingReplicas + multiple * kBlockingReplicas,
+              plain.lag != 0 ? plain.lag : 10};
     }
     Limits without_block() const {
-      return {replicas % kBlockingReplicas, replicas < 2 * kBlockingReplicas ? lag : 0};
+      return {replicas % kBlockingReplicas, replicas / kBlockingReplicas % 2 != 0 ? lag : 0};
     }
+    friend bool operator==(const Limits&, const Limits&) = default;
 
     std::uint64_t replicas;
     std::uint64_t lag;
   };
+  struct Raised {
+    Limits before;  // Which may be another run's write block.
+    Limits own;
+  };
 
-  static Limits read(client::Client& server) {
-    const auto value = [&](const char* name) {
-      return number_in(server.demand({"CONFIG", "GET", name}).elements.at(1).text);
-    };
-    return {value(kReplicas), value(kLag)};
+  static Limits limits_in(const resp::Reply& pairs) {
+    const bool lag_first = pairs.elements.at(0).text == kLag;
+    return {number_in(pairs.elements.at(lag_first ? 3 : 1).text),
+            number_in(pairs.elements.at(lag_first ? 1 : 3).text)};
   }
-  static void write(client::Client& server, Limits limits) {
+  static Limits read(client::Client& server) {
+    return limits_in(server.demand({"CONFIG", "GET", kReplicas, kLag}));
+  }
+  // Returns what the server had just before.
+  static Limits exchange(client::Client& server, Limits limits) {
+    server.demand({"MULTI"});
+    server.demand({"CONFIG", "GET", kReplicas, kLag});
     server.demand(
         {"CONFIG", "SET", kReplicas, std::to_string(limits.replicas), kLag, std::to_string(limits.lag)});
+    const std::vector<resp::Reply> replies = server.demand({"EXEC"}).elements;
+    if (replies.at(1).is_error())
+      throw client::RefusedError(server.address().text() + ": " + replies[1].text);
+    return limits_in(replies[0]);
+  }
+  // No request changes a setting on a condition. So if another run has come between, its value is put back.
+  static void replace(client::Client& server, Limits expected, Limits wanted) {
+    const Limits replaced = exchange(server, wanted);
+    if (replaced == expected || replaced == wanted) return;
+    exchange(server, replaced);
+    throw client::RefusedError(
+        fmt::format("someone else has changed {} at {} meanwhile", kReplicas, server.address().text()));
   }
   static std::string save(client::Client& server) try {
     const resp::Reply reply = server.call({"CONFIG", "REWRITE"});
@@ -171,13 +221,11 @@ class RedisWriteBlock final : public WriteBlock {
   } catch (const client::Error& error) {
     return error.what();
   }
-  static void lift(const Address& address, client::Client& server) {
-    const Limits limits = read(server);
-    if (!limits.blocked()) return;
-    write(server, limits.without_block());
+  static void put_back(client::Client& server, Limits found, Limits earlier) {
+    replace(server, found, earlier);
     if (const std::string trouble = save(server);
         !trouble.empty() && !info(server, "server")["config_file"].empty())
-      fmt::print("{} takes writes, but could not save that: {}\n", address.text(), trouble);
+      fmt::print("{} takes writes, but could not save that: {}\n", server.address().text(), trouble);
   }
 
   auto locked(const auto& work) -> decltype(work()) {
@@ -189,11 +237,14 @@ class RedisWriteBlock final : public WriteBlock {
   void on_each(absl::FunctionRef<void(const Address&, client::Client&)> work) {
     servers_.look();
     std::vector<std::pair<const Address, Servers::Server>*> all;
-    for (auto& each : servers_.all()) all.push_back(&each);
+    std::set<std::string> runs;  // One process may have several addresses, and must get only one mark.
+    for (auto& each : servers_.all()) {
+      if (each.second.client && runs.insert(each.second.run).second) all.push_back(&each);
+    }
     client::fan_out(all.size(), [&](std::size_t index) {
       auto& [address, server] = *all[index];
       try {
-        if (server.client) work(address, *server.client);
+        work(address, *server.client);
       } catch (const client::Error& error) {
         server = {.trouble = error.what(), .expected = true};
       }
@@ -206,8 +257,8 @@ class RedisWriteBlock final : public WriteBlock {
   Servers servers_;
   std::mutex mutex_;
   std::set<Address> tried_;
-  std::set<Address> blocked_;  // As of the last raise().
-  std::set<Address> raised_;   // By this run, and not yet lowered.
+  std::set<Address> blocked_;         // As of the last raise().
+  std::map<Address, Raised> raised_;  // By this run, and not yet lowered.
 };
 
 }  // namespace

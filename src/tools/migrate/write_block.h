@@ -18,7 +18,8 @@ class WriteBlock {
   // Throws unless all that raise() blocked still refuse writes. A restart can lift a write block that is not
   // kept.
   virtual void confirm() = 0;
-  // Takes back what raise() and keep() did, also if that failed. It may be called until it succeeds.
+  // Takes back what raise() and keep() did, also if that failed. It may be called until it succeeds. It
+  // leaves a write block that another run has raised since, for that run's cut-over relies on it (M2).
   virtual void lower() = 0;
   // Makes a raised write block outlast restarts, and says where it could not.
   virtual std::vector<std::string> keep() = 0;

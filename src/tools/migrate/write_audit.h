@@ -1,0 +1,61 @@
+// Redis and Valkey cannot refuse all clients but one. So this finds out whether any other has written to the
+// target, from each server's count of each command (M4). Safe from any thread.
+#pragma once
+
+#include "tools/migrate/own_writes.h"
+#include "tools/migrate/servers.h"
+
+namespace quorate::migrate {
+
+// Its methods throw client::Error if a primary does not answer.
+class WriteAudit {
+ public:
+  struct Verdict {
+    Obstacles strays;  // They stand for good, since that client was told that it wrote.
+    SlotSet
+        unexplained;  // Since the last verdict, these slots' counts were too high, or had to start afresh.
+  };
+
+  explicit WriteAudit(const Side& side) : side_(side), servers_(side) {}
+
+  // Takes the first counts. It closes the connections of every other migration, so that none can write again
+  // without require_no_strays().
+  void begin();
+  Verdict inspect();
+  // Between a break and the next write, once the connections are open. Throws std::runtime_error unless it
+  // can rule out other writers.
+  void require_no_strays();
+  OwnWrites& own_writes() { return own_; }
+
+ private:
+  // What a server says of itself.
+  struct Reading {
+    std::string run;
+    std::string stream;  // The replication id, which changes at a promotion.
+    std::uint64_t offset = 0;
+    WriteCounts writes;
+    std::optional<SlotSet> led;  // If it is one of the side's primaries.
+  };
+  // A server's count may grow from `reading` by no more than the migration's grows from `own`.
+  struct Baseline {
+    Reading reading;
+    std::optional<SlotSet> slots;  // Those for which `own` counts, unless that is empty.
+    WriteCounts own;
+  };
+
+  void close_other_migrations(client::Client& server) const;
+  std::map<Address, Reading> read_servers();
+  void audit();
+  void judge(const Address& server, const Reading& now);
+
+  const Side& side_;
+  OwnWrites own_;
+  std::mutex mutex_;  // For all that follows.
+  Servers servers_;
+  Instant audited_at_{};
+  std::map<Address, Baseline> baselines_;
+  std::map<Address, std::string> strays_;
+  SlotSet unexplained_;
+};
+
+}  // namespace quorate::migrate
