@@ -77,7 +77,7 @@ class Import final : public replication::LibraryImport {
 }  // namespace
 
 bool is_shards_own(std::string_view key) {
-  return key == Holds::kKey || key == kPairingsKey || key == kCursorsKey ||
+  return key == Holds::kKey || key == kPairingsKey || key == kCursorsKey || key == kClaimsKey ||
          key.starts_with(static_cast<char>(LibraryKey::kUsers));
 }
 

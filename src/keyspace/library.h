@@ -16,6 +16,9 @@ enum class LibraryKey : char {
   // 'r' alone is the list of holds.h, and 'p' and 'q' are the tables of pairing.h.
 };
 
+// The list of node/claims.h.
+inline constexpr std::string_view kClaimsKey = "c";
+
 // How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
 inline constexpr char kLoadedScript = 'L';
 inline constexpr char kEvaluatedScript = 'E';

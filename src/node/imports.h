@@ -3,9 +3,11 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
+#include "node/claims.h"
 
 namespace quorate::node {
 
@@ -19,10 +21,17 @@ class Imports {
     ~Guard() { --imports_.count_; }
 
     const Tenure tenure;
-    std::string begun;  // The start of entries that take more than one request.
 
    private:
     Imports& imports_;
+  };
+
+  // What one connection has asked for so far.
+  struct OfConnection {
+    std::optional<Guard> guard;
+    std::optional<SlotClaim> claim;  // Its requests are those of this run.
+    std::string begun;               // The start of entries that take more than one request.
+    bool recorded = false;           // The history says that it restores some keys.
   };
 
   bool under_way() const { return count_ > 0; }
@@ -30,6 +39,7 @@ class Imports {
   // A restore's BEGIN may linger in the network until a later one has ended. So each takes a ticket first,
   // and one is good only once, and only until a later one has been used.
   std::uint64_t issue_ticket() { return ++issued_; }
+  std::uint64_t last_ticket() const { return issued_; }
   bool use_ticket(std::uint64_t ticket) {
     if (ticket <= used_ || ticket > issued_) return false;
     used_ = ticket;

@@ -58,10 +58,8 @@ ArchivePart PartWriter::finish(SlotSet slots) {
   return part_;
 }
 
-void read_part(const std::filesystem::path& folder, const ArchivePart& part,
+void read_part(BlockReader blocks, const std::filesystem::path& folder, const ArchivePart& part,
                const std::function<void(std::string_view entries)>& visit) {
-  PosixFileSystem files(folder, PosixFileSystem::Mode::kReadOnly);
-  BlockReader blocks(files, part.file, 0);
   std::uint64_t bytes = 0;
   for (std::uint64_t number = 0;; ++number) {
     const std::optional<Block> block = blocks.next();

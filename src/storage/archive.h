@@ -40,7 +40,7 @@ class PartWriter {
 };
 
 // These throw std::runtime_error, naming the file, for one that is missing, cut short or damaged.
-void read_part(const std::filesystem::path& folder, const ArchivePart& part,
+void read_part(BlockReader blocks, const std::filesystem::path& folder, const ArchivePart& part,
                const std::function<void(std::string_view entries)>& visit);
 void write_manifest(const std::filesystem::path& folder, const std::vector<ArchivePart>& parts);
 std::vector<ArchivePart> read_manifest(const std::filesystem::path& folder);

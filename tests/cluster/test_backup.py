@@ -357,6 +357,54 @@ def test_late_requests_of_an_earlier_restore_change_nothing(make_cluster, folder
     assert node.call("GET", "hold") == "saved"
 
 
+@pytest.mark.parametrize("late", [[], ["--match", "*"]], ids=["whole", "match"])
+@pytest.mark.parametrize("later", [[], ["--match", "*"]], ids=["by-whole", "by-match"])
+def test_a_restore_that_wakes_after_a_later_one_changes_nothing(half_restored, folder, late, later):
+    cluster, restore, _ = half_restored("--replace", "--yes", *late)
+    for options in [later] if late else [[], later]:  # Only a whole restore serves withheld slots again.
+        cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes", *options)
+    heir = cluster.replicas()[0]
+    cluster.wait_healthy()
+    assert heir.call("CLUSTER", "FAILOVER") == "OK"
+    wait_until(lambda: cluster.primary() is heir, "the hand-over")
+    lists = [f"list:{number}" for number in range(200)]
+    assert {cluster.call("RPUSH", name, "acknowledged") for name in lists} == {3}
+
+    restore.resume()
+    status = restore.wait_down()
+    assert {cluster.call("LLEN", name) for name in lists} == {3}
+    assert status == 1 and "a later restore" in restore.log() and "run it again" not in restore.log()
+
+
+def test_a_claim_ends_only_earlier_runs_of_the_same_slots_and_outlasts_a_restart(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    node = cluster.primary(0)
+
+    def step(server, *words):
+        return server.call("QUORATE", "IMPORT", *words)
+
+    def new_run():
+        return step(node, "OPEN")[2].encode(errors="surrogateescape")
+
+    overtaken, beside, later = new_run(), new_run(), new_run()
+    with node.connect() as late:
+        assert step(late, "CLAIM", overtaken, "0-99") == step(node, "CLAIM", later, "99-199") == "OK"
+        token = step(node, "OPEN")[0]
+        assert (
+            step(late, "BEGIN", token, "0-99", "REPLACE").code
+            == step(late, "KEYS", token, "").code
+            == "NORESTORE"
+        )
+    cluster.stop()
+    cluster.start()
+    cluster.wait_healthy()
+    assert wait_until(lambda: step(node, "CLAIM", beside, "200-299")) == "OK"
+    assert step(node, "CLAIM", overtaken, "0-99").code == "NORESTORE"
+    wait_until(lambda: "another shard" in step(cluster.primary(1), "CLAIM", later, "16000"), "a refusal")
+    assert step(node, "HOLD", step(node, "OPEN")[0], "migration") == "0-8191"
+    assert step(node, "CLAIM", later, "99-199").code == "NORESTORE"
+
+
 def test_slots_that_are_partly_restored_do_not_move(make_cluster, folder):
     cluster = make_cluster(shards=2, replicas=0)
     cluster.run("backup", cluster.address, folder / "backup")

@@ -1,7 +1,47 @@
 """What a restore must leave alone."""
 
+import contextlib
+import os
+import pty
+import shutil
+
 import pytest
-from harness import Error, key_slot, quorate, wait_until
+from harness import QUORATE, Error, key_slot, quorate, wait_until
+from harness.process import Process
+from moments import Following
+
+
+@contextlib.contextmanager
+def waiting_for_its_yes(cluster, backup):
+    """A restore that has made its checks. It gets its answer, and ends, after the block."""
+    keyboard, terminal = pty.openpty()
+    restore = Process(backup.with_name("restore.log"))
+    restore.spawn([QUORATE, "restore", cluster.address, str(backup), "--replace"], stdin=terminal)
+    try:
+        restore.wait_logged("Delete every key")
+        yield restore
+        os.write(keyboard, b"yes\n")
+        restore.wait_down(120)
+    finally:
+        restore.kill()
+        os.close(keyboard)
+        os.close(terminal)
+
+
+@pytest.mark.parametrize("followed", [False, True], ids=["plain", "following"])
+def test_a_restore_holds_its_files_from_its_check_on(make_cluster, folder, followed):
+    cluster, backup = make_cluster(shards=1, replicas=0), folder / "backup"
+    assert cluster.call("SET", "hold", "saved") == "OK"
+    if followed:
+        with Following(cluster, backup) as following:
+            following.wait_saved()
+    else:
+        cluster.run("backup", cluster.address, backup)
+    assert cluster.call("SET", "hold", "later") == "OK"
+    with waiting_for_its_yes(cluster, backup) as restore:
+        shutil.rmtree(backup)
+    assert restore.wait_down() == 0, restore.log()
+    assert cluster.call("GET", "hold") == "saved"
 
 
 def test_a_restore_leaves_a_read_only_cluster_alone(make_cluster, folder):
@@ -156,3 +196,20 @@ def test_a_restore_clears_a_recovered_mark_on_slots_that_have_left(make_cluster,
     while cursor != "0":  # The later pages are those of the slots that have left.
         cursor, keys = cluster.primary(0).call("SCAN", cursor or 0)
         assert keys == []
+
+
+def test_a_restore_that_pauses_inside_a_value_does_not_stop_expiry(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    with node.connect() as restore:
+        assert (
+            restore.call("QUORATE", "IMPORT", "MORE", "start") == node.call("SET", "hold", 1, "PX", 1) == "OK"
+        )
+        wait_until(lambda: node.info()["expired_keys"] == "1", "the key to be freed")
+
+
+def test_a_restore_of_some_keys_is_in_the_history(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    assert cluster.call("SET", "hold", "saved") == "OK"
+    cluster.run("backup", cluster.address, folder / "backup")
+    cluster.run("restore", cluster.address, folder / "backup", "--match", "hold*", "--replace", "--yes")
+    wait_until(lambda: "match a pattern (user default" in cluster.run("events", cluster.address).stdout)

@@ -4,9 +4,11 @@ import hashlib
 import random
 import re
 import shutil
+from types import SimpleNamespace
 
 from harness import wait_until
 from moments import Following, History, next_moment, restore, shown, spans_in
+from test_clocks import Clocks
 
 
 def test_any_moment_is_exact_across_faults_and_resharding(make_cluster, folder):
@@ -137,6 +139,18 @@ def test_a_time_that_is_not_covered_is_refused(make_cluster, folder):
     assert cluster.call("GET", "a") == cluster.call("GET", "b") == "then"
     cluster.run("restore", cluster.address, whole, "--replace", "--yes")
     assert cluster.call("GET", "a") == cluster.call("GET", "b") == "later"
+
+
+def test_a_stop_saves_the_last_changes_though_the_tools_clock_is_slow(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    machine = SimpleNamespace(rack="tool", address=cluster.address)
+    Clocks(SimpleNamespace(nodes=[machine]), folder).set("tool", -60)
+    with Following(machine, folder / "backup") as backup:
+        backup.wait_saved()
+        assert cluster.call("SET", "last", 1) == "OK"
+        assert backup.terminate() == 0
+    cluster.run("restore", cluster.address, backup.folder, "--replace", "--yes")
+    assert cluster.call("GET", "last") == "1"
 
 
 def test_old_files_go_and_the_span_stays(make_cluster, folder):

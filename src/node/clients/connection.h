@@ -67,7 +67,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     LateAnswer late_answer;
     std::unique_ptr<Relay> relay;
     std::shared_ptr<class PacedExport> exporting;
-    std::optional<Imports::Guard> importing;
+    Imports::OfConnection importing;
     std::string migration;                  // The token that it gave to QUORATE HOLD JOIN.
     std::size_t answered_input = 0;         // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;       // Its requests before this are not to be forwarded.

@@ -11,6 +11,7 @@
 #include "commands/parts.h"
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
+#include "keyspace/library.h"
 #include "keyspace/message_effects.h"
 #include "node/clients/paced_export.h"
 #include "node/commands/families.h"
@@ -108,21 +109,75 @@ bool well_formed(std::string_view entries) {
   return keyspace::visit_effects(entries, [](Slot, std::string_view, keyspace::EffectCode) {});
 }
 
+std::string_view claims_value(const Call& call) {
+  return keyspace::library_value(call.db.store(), keyspace::kClaimsKey);
+}
+
+void replicate(Call& call, std::string_view applied) {
+  backup_parts(call).replica.executed(applied);
+  call.executor.parts().current.wrote = true;
+}
+
 void execute(Call& call, std::string imported) {
   std::string entries = keyspace::without_messages(std::move(imported));
   const keyspace::Pairings pairings = call.db.pairings();
   const keyspace::Cursors cursors = keyspace::cursors_in(call.db.store());
+  const std::string claims(claims_value(call));
   QUORATE_CHECK(call.db.apply(entries));
-  // B1: an import may replace the library slot, but the slots keep their roles.
+  // An import may replace the library slot, but the slots keep their roles (B1) and their claims (M2).
+  std::string tables;
   if (call.db.pairings() != pairings) {
-    std::string tables;
     keyspace::describe(pairings, tables);
     keyspace::describe(cursors, tables);
+  }
+  if (claims_value(call) != claims) keyspace::describe_library_value(keyspace::kClaimsKey, claims, tables);
+  if (!tables.empty()) {
     QUORATE_CHECK(call.db.apply(tables));
     entries = fmt::format("{}{}{}{}", kGroupOpening, entries, tables, kGroupClosing);
   }
-  backup_parts(call).replica.executed(entries);
-  call.executor.parts().current.wrote = true;
+  replicate(call, entries);
+}
+
+RunNumber latest_run(const Call& call) {
+  const replication::View& view = *backup_parts(call).replica.view();
+  return {view.shard, view.tenure, backup_parts(call).imports.last_ticket()};
+}
+
+RunNumber issue_run(const Call& call) {
+  backup_parts(call).imports.issue_ticket();
+  return latest_run(call);
+}
+
+SlotClaims claims_of(const Call& call) { return {claims_value(call), latest_run(call)}; }
+
+// From now on, no earlier run may touch those slots.
+void grant(Call& call, const SlotClaim& claim) {
+  const std::string value = claims_of(call).with(claim);
+  if (value == claims_value(call)) return;
+  std::string entry;
+  keyspace::describe_library_value(keyspace::kClaimsKey, value, entry);
+  QUORATE_CHECK(call.db.apply(entry));
+  replicate(call, entry);
+}
+
+std::optional<SlotSet> read_slots(std::string_view text) try {
+  return parse_slots(text);
+} catch (const std::invalid_argument&) {
+  return std::nullopt;
+}
+
+// CLAIM run slots begins each connection of a restore.
+void claim_slots(Call& call) {
+  const std::optional<RunNumber> run = decoded<RunNumber>(call[3]);
+  const std::optional<SlotSet> slots = read_slots(call[4]);
+  if (!run || !slots) return call.fail(kSyntaxError);
+  if (call.session.gateway) return call.fail("ERR A gateway's link cannot claim slots");
+  if (run->shard != latest_run(call).shard) return call.fail("ERR Those slots have moved to another shard");
+  const SlotClaim claim{*run, *slots};
+  if (!claims_of(call).allow(claim)) return call.fail(text_of(resp::Reason::kNoRestore));
+  grant(call, claim);
+  client_of(call).extras().importing.claim = claim;
+  call.reply.ok();
 }
 
 // One entry, which has those effects of the library slot and then gives the restore its slots.
@@ -161,12 +216,9 @@ bool use_token(const Call& call) {
 void begin_restore(Call& call) {
   const bool replace = call.size() == 6 && call.is(5, "replace");
   if (call.size() != (replace ? 6 : 5)) return call.fail(kSyntaxError);
-  SlotSet slots;
-  try {
-    slots = parse_slots(call[4]);
-  } catch (const std::invalid_argument&) {
-    return call.fail(kSyntaxError);
-  }
+  const std::optional<SlotSet> named = read_slots(call[4]);
+  if (!named) return call.fail(kSyntaxError);
+  const SlotSet& slots = *named;
   const replication::View& view = *backup_parts(call).replica.view();
   const SlotSet& restoring = call.db.holds().withheld().restoring;
   const SlotSet& migrating = call.db.holds().withheld().migrating;
@@ -184,6 +236,7 @@ void begin_restore(Call& call) {
   if (keys != 0 && !replace) return call.fail(fmt::format("ERR Those slots hold {} keys", keys));
   if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
 
+  if (!client_of(call).extras().importing.claim) grant(call, {issue_run(call), slots});
   execute(call, entry_for_restore(call, {}, slots));
   slots.for_each([&](Slot slot) { call.db.flush_slot(slot); });
   recorder_of(call).record(
@@ -215,6 +268,7 @@ void begin_migration(Call& call) {
     return call.fail(fmt::format("ERR Slot {} holds {} keys", *occupied, call.db.count(*occupied)));
   if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
 
+  grant(call, {issue_run(call), owned_slots(call)});
   // The next primary may have only the first of these entries, so the hold comes last.
   std::string entries;
   keyspace::EntryWriter drops(entries);
@@ -265,26 +319,25 @@ void hold_needs(Executor&, const Session&, Args args, Need& need) {
 }
 
 void open_restore(Call& call) {
-  call.reply.array(2);
-  call.reply.bulk(token_prefix(call) + std::to_string(backup_parts(call).imports.issue_ticket()));
+  const RunNumber run = issue_run(call);
+  call.reply.array(3);
+  call.reply.bulk(token_prefix(call) + std::to_string(run.ticket));
   call.reply.integer(static_cast<std::int64_t>(families_of(call).size.settings.largest_request()));
+  call.reply.bulk(encoded(run));
 }
 
 void take_part(Call& call) {
-  auto& importing = client_of(call).extras().importing;
-  if (!importing) importing.emplace(backup_parts(call).imports, backup_parts(call).replica.view()->tenure);
-  if (importing->begun.size() + call[3].size() > kLargestInParts) {
-    importing.reset();
+  std::string& begun = client_of(call).extras().importing.begun;
+  if (begun.size() + call[3].size() > kLargestInParts) {
+    std::string().swap(begun);
     return call.fail("ERR Too many entries at once");
   }
-  importing->begun.append(call[3]);
+  begun.append(call[3]);
   call.reply.ok();
 }
 
 std::string take_entries(Call& call) {
-  auto& importing = client_of(call).extras().importing;
-  std::string entries = importing ? std::move(importing->begun) : std::string();
-  importing.reset();
+  std::string entries = std::exchange(client_of(call).extras().importing.begun, {});
   entries += call[4];
   return entries;
 }
@@ -311,6 +364,8 @@ void put_keys(Call& call) {
 
   execute(call, fmt::format("{}{}{}", kGroupOpening, entries, kGroupClosing));
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
+  if (!std::exchange(client_of(call).extras().importing.recorded, true))
+    recorder_of(call).record(cluster::EventKind::kRestore, "began to restore the keys that match a pattern");
   call.reply.ok();
 }
 
@@ -347,9 +402,9 @@ void import_entries(Call& call) {
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
   // Another primary knew of no import, and may have expired keys that were half restored.
-  auto& extras = client_of(call).extras();
+  std::optional<Imports::Guard>& guard = client_of(call).extras().importing.guard;
   const Tenure tenure = parts.replica.view()->tenure;
-  if (extras.importing && extras.importing->tenure != tenure)
+  if (guard && guard->tenure != tenure)
     return call.fail("READONLY The shard has changed its primary since this import began");
   std::string_view rest = entries;
   std::vector<Slot> dropped;
@@ -376,15 +431,19 @@ void import_entries(Call& call) {
 
   execute(call, std::string(entries));
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
-  extras.importing.emplace(parts.imports, tenure);
+  guard.emplace(parts.imports, tenure);
   call.reply.ok();
 }
 
 void import(Call& call) {
   if (families_of(call).size.settings.read_only)
     return call.fail("ERR This cluster is set to read-only, and imports nothing; see quorate unfence");
+  // M2: every step passes this check, so a run that a later one has overtaken changes nothing more.
+  if (const auto& claim = client_of(call).extras().importing.claim; claim && !claims_of(call).allow(*claim))
+    return call.fail(text_of(resp::Reason::kNoRestore));
   if (call.size() == 3 && !call.is(2, "open")) return import_entries(call);
   if (call.size() == 3) return open_restore(call);
+  if (call.is(2, "claim") && call.size() == 5) return claim_slots(call);
   if (call.is(2, "hold")) return begin_migration(call);
   if (call.is(2, "begin")) return begin_restore(call);
   if (call.is(2, "more") && call.size() == 4) return take_part(call);

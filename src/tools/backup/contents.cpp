@@ -63,9 +63,7 @@ std::vector<EntrySource> BackupContents::find_sources(const std::filesystem::pat
   // A share that is missing must not pass for one that was not wanted.
   if (!selection_.slots) selection_.slots = SlotSet::all();
   const FollowedBackup backup(folder, *selection_.slots);
-  const std::vector<FollowedBackup::Span> spans = backup.spans();
-  if (spans.empty() && !selection_.until) throw std::runtime_error(backup.describe());
-  const Millis time = selection_.until ? *selection_.until : spans.back().last;
+  const Millis time = selection_.until ? *selection_.until : backup.latest();
   moment_ = fmt::format("{}\nThe restore returns to {}\n", backup.describe(), shown_time(time));
   return backup.sources_at(time);
 }

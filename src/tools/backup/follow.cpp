@@ -20,6 +20,7 @@ constexpr Duration kSaveEvery = 500ms;
 constexpr Duration kLookEvery = 50ms;
 constexpr Duration kShowLagEvery = 1s;
 constexpr Duration kTimeToFinish = 10s;
+constexpr Duration kTimeToTellTime = 2s;
 constexpr Millis kLongestBetweenPrunes = 600'000;
 
 Millis wall_millis() { return os::unix_micros() / 1000; }
@@ -53,20 +54,51 @@ class Follower {
       show_at = save_at + kShowLagEvery - kSaveEvery;
       show_progress();
     }
-    const Millis stopped_at = wall_millis();
-    for (const Instant limit = os::now() + kTimeToFinish;
-         saved_through().value_or(INT64_MAX) <= stopped_at && os::now() < limit; save())
-      std::this_thread::sleep_for(4 * kLookEvery);
+    const bool caught_up = save_last_changes();
     client::fan_out(tracks_.size(), [this](std::size_t index) { tracks_[index].reset(); });
     tracks_.clear();
     if (!saved_through()) throw std::runtime_error("stopped before every slot had a base");
     show_progress();
-    if (*saved_through() <= stopped_at)
-      fmt::print(stderr, "Later changes are not saved, since it could not catch up\n");
+    if (!caught_up) throw std::runtime_error("later changes are not saved, since it could not catch up");
   }
 
  private:
   using Map = std::pair<std::vector<ShardSlots>, std::vector<Address>>;
+
+  // Returns whether it has saved all that was committed before the call.
+  bool save_last_changes() {
+    const Instant limit = os::now() + kTimeToFinish;
+    std::optional<Millis> stopped_at;
+    for (std::size_t turn = 0; saved_through() && os::now() < limit; ++turn) {
+      if (!stopped_at) stopped_at = ask_time({nodes_[turn % nodes_.size()]});
+      std::this_thread::sleep_for(4 * kLookEvery);
+      save();
+      if (stopped_at && saved_through() > stopped_at) return true;
+    }
+    return false;
+  }
+
+  // The primaries date the changes, so this is the latest of their clocks, if they all answer. This machine's
+  // clock may be far from theirs.
+  std::optional<Millis> ask_time(std::vector<Address> seeds) const try {
+    std::vector<ShardSlots> shards = fetch_shards(seeds, job_.access, {});
+    std::erase_if(shards, [&](const ShardSlots& shard) { return (shard.slots & options_.slots).empty(); });
+    if (shards.empty()) return std::nullopt;
+    std::vector<Millis> times(shards.size());
+    client::fan_out(shards.size(), [&](std::size_t index) {
+      constexpr std::string_view kField = "server_time_usec:";
+      client::Client primary(shards[index].primary, job_.access, kTimeToTellTime);
+      const std::string info = primary.demand({"INFO", "server"}).text;
+      times[index] = std::stoll(info.substr(info.find(kField) + kField.size())) / 1000;
+    });
+    return std::ranges::max(times);
+  } catch (const client::RefusedError& error) {
+    if (!resp::access_denied(error.reason)) return std::nullopt;
+    fmt::print(stderr, "The last changes are not saved if this machine's clock is slow: {}\n", error.what());
+    return wall_millis();
+  } catch (const client::Error&) {
+    return std::nullopt;
+  }
 
   void claim_folder() {
     if (std::filesystem::exists(job_.folder / storage::kManifestName))
@@ -206,7 +238,7 @@ class Follower {
         os::now() + std::chrono::milliseconds(std::min(options_.base_every / 4, kLongestBetweenPrunes));
     // One clock that runs ahead must not remove the span.
     pruning_ = std::async(std::launch::async, &ShareFolder::prune, &folder_,
-                          std::min(*through, wall_millis()) - options_.keep);
+                          std::min(*through, wall_millis()) - options_.keep, saved_);
   }
 
   // None until every slot has been saved.

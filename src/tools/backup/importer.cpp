@@ -12,6 +12,10 @@ constexpr std::size_t kBatchesInFlight = 32;
 // A node may close a connection that is idle for longer, and a request that finds that out is in doubt.
 constexpr Duration kBriefPause = 20ms;
 
+std::string run_in(const resp::Reply& opened) {
+  return opened.elements.size() > 2 ? opened.elements[2].text : "";
+}
+
 // As persist(), for a step that is safe to repeat when it is in doubt.
 void settle(absl::FunctionRef<void()> attempt) {
   for (Instant deadline = kNever;;) {
@@ -44,8 +48,14 @@ void KnownPrimary::ask_again() try {
   // The next try asks again, and the shard's own error says more.
 }
 
-void Importer::probe() {
-  request([&] { return open(); }, false);
+std::string Importer::probe() {
+  resp::Reply opened;
+  request([&] { return opened = open(); }, false);
+  return run_in(opened);
+}
+
+void Importer::claim() {
+  settle([&] { request([&] { return open(); }); });
 }
 
 // It starts afresh, so it is safe to repeat.
@@ -141,6 +151,13 @@ void Importer::take_replies(const std::string& token, std::size_t count) {
   }
 }
 
+resp::Reply Importer::connect() {
+  client_.emplace(primary_.address(), access_, kBackupTimeout);
+  resp::Reply opened = open();
+  if (claim_.run.empty() || run_in(opened).empty()) return opened;
+  return client_->call({"QUORATE", "IMPORT", "CLAIM", claim_.run, claim_.slots.text()});
+}
+
 void Importer::hang_up() {
   client_.reset();
   in_flight_.clear();
@@ -148,15 +165,17 @@ void Importer::hang_up() {
   primary_.ask_again();
 }
 
-// If the shard no longer knows the token, a try that was in doubt has ended the restore.
+// If the shard no longer knows the token, and the claim stands, a try that was in doubt has ended the
+// restore.
 void Importer::end(const std::string& token, std::string_view library) {
   unsigned tries = 0;
   settle([&] {
     try {
       ++tries;
       request([&] { return send("END", token, library); });
-    } catch (const client::RefusedError& error) {
-      if (tries == 1 || error.reason != resp::Reason::kNoRestore) throw;
+    } catch (const Overtaken&) {
+      if (tries == 1) throw;
+      claim();
     }
   });
 }
@@ -164,12 +183,13 @@ void Importer::end(const std::string& token, std::string_view library) {
 void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) {
   const auto attempt = [&] {
     try {
-      if (!client_) client_.emplace(primary_.address(), access_, kBackupTimeout);
-      const resp::Reply reply = exchange();
+      resp::Reply reply = client_ ? resp::Reply() : connect();
+      if (!reply.is_error()) reply = exchange();
       if (!reply.is_error()) return;
       const std::string error = client_->address().text() + ": " + reply.text;
       const resp::Reason reason = resp::reason_of(reply.text);
       if (is_kind_of(reason, resp::Reason::kInDoubt)) throw InDoubt(error);
+      if (reason == resp::Reason::kNoRestore) throw Overtaken();
       // The keys that were replaced hold their memory until they have been freed, so room may come too.
       const bool passing =
           remedy_for(reason) == resp::Remedy::kRetry || remedy_for(reason) == resp::Remedy::kRoom;

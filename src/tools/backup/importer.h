@@ -17,6 +17,19 @@ struct InDoubt : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+// A later restore or migration has taken some of the slots, so this run must not even be repeated.
+struct Overtaken : std::runtime_error {
+  Overtaken()
+      : runtime_error("a later restore or migration has taken some of these slots, so this one has stopped") {
+  }
+};
+
+// What one run of a restore asks of one shard (M2).
+struct Claim {
+  std::string run;  // The shard's number for it. A node of release 0.3.0 gives none.
+  SlotSet slots;
+};
+
 // Repeats an attempt that throws a passing client::Error. One try at a silent node can take all of the
 // patience, so that counts from the first failure.
 void persist(absl::FunctionRef<void()> attempt);
@@ -42,10 +55,14 @@ class KnownPrimary {
 // A request that is refused for the moment is repeated, also at the next primary. All else is thrown.
 class Importer {
  public:
-  Importer(KnownPrimary& primary, const client::Access& access) : primary_(primary), access_(access) {}
+  // Each of its connections first makes the claim, which the node then checks for each request.
+  Importer(KnownPrimary& primary, const client::Access& access, Claim claim = {})
+      : primary_(primary), access_(access), claim_(std::move(claim)) {}
 
-  // Throws unless the shard takes a restore now.
-  void probe();
+  // Throws unless the shard takes a restore now. Returns a number for a new run.
+  std::string probe();
+  // Ends every earlier run that has any of the slots.
+  void claim();
   // Returns the restore's token. Whatever is still on its way with an earlier one will be refused.
   std::string begin(const SlotSet& slots, bool replace);
   // With `ends_key`, no later entries depend on these.
@@ -60,6 +77,7 @@ class Importer {
   void send_batch(const std::string& token);
   void await_pace(const std::string& token);
   void take_replies(const std::string& token, std::size_t count);
+  resp::Reply connect();
   void hang_up();
   void request(absl::FunctionRef<resp::Reply()> exchange, bool patient = true);
   resp::Reply open();
@@ -67,6 +85,7 @@ class Importer {
 
   KnownPrimary& primary_;
   const client::Access& access_;
+  const Claim claim_;
   std::optional<client::Client> client_;
   std::size_t request_bytes_ = 0;  // Of entries.
   Instant trusted_until_{};        // That the connection is still open.

@@ -14,9 +14,11 @@ constexpr std::size_t kMostSpansShown = 10;
 
 // A slot that moves is dated by another shard's clock. So each slot ends at its own first change that is too
 // late, and is then in a state that it once had, whatever those clocks said.
-void read_until(const ShareFolder& share, const TrackState& track, const SlotSet& slots, Millis time,
-                EntrySource::Visit visit) {
-  storage::read_part(share.path(), {ShareFolder::base_name(track.id), {}, track.base_bytes},
+void read_until(const std::shared_ptr<HeldFiles>& held, const ShareFolder& share, const TrackState& track,
+                const SlotSet& slots, Millis time, EntrySource::Visit visit) {
+  const std::string base = ShareFolder::base_name(track.id);
+  held->pin(share.path() / base);  // Pruning leaves a track's changes for as long as its base.
+  storage::read_part(held->read(share.path() / base), share.path(), {base, {}, track.base_bytes},
                      [&](std::string_view entries) { visit(entries, slots); });
   std::vector<bool> ended;
   const auto take = [&](const feed::Batch& batch) {
@@ -35,7 +37,7 @@ void read_until(const ShareFolder& share, const TrackState& track, const SlotSet
   };
   SlotSet left = slots;
   for (std::uint64_t file = track.id.first_file; !left.empty(); ++file)
-    left = left - share.read(file, track.id, take).slots_at(time);
+    left = left - share.read(*held, file, track.id, take).slots_at(time);
 }
 
 // A track that was lost when the clocks were set back claims times that have yet to come. It knows no more
@@ -53,13 +55,26 @@ std::vector<TrackState> without_false_futures(std::vector<TrackState> tracks) {
   return tracks;
 }
 
+// Gives each slot that the track covers at some time, with the last such time.
+void for_each_end(const TrackState& track, absl::FunctionRef<void(Slot, Millis)> visit) {
+  for (const TrackState::Reach& reach : track.reaches) {
+    if (reach.cursor.through > track.from)
+      reach.slots.for_each([&](Slot slot) { visit(slot, reach.cursor.through); });
+  }
+}
+
 }  // namespace
 
 FollowedBackup::FollowedBackup(std::filesystem::path folder, SlotSet wanted)
     : folder_(std::move(folder)), wanted_(std::move(wanted)) {
   for (const ShareFolder& share : ShareFolder::all_in(folder_)) {
-    for (TrackState& track : without_false_futures(share.tracks(damage_)))
+    // The list is read first, since a running backup only adds to what it names.
+    const std::optional<std::vector<TrackState>> listed = share.last_listed();
+    if (listed) std::ranges::copy(without_false_futures(*listed), std::back_inserter(last_listed_));
+    for (TrackState& track : without_false_futures(share.tracks(damage_))) {
+      ends_in_damage_ |= !listed && !(track.live_slots() & wanted_).empty();
       tracks_.emplace_back(share, std::move(track));
+    }
   }
   std::ranges::sort(tracks_, std::greater(), [](const auto& each) { return each.second.id; });
   for (const auto& [share, track] : tracks_) {
@@ -95,6 +110,23 @@ std::vector<FollowedBackup::Span> FollowedBackup::spans() const {
   return spans;
 }
 
+Millis FollowedBackup::latest() const {
+  const std::vector<Span> all = spans();
+  if (all.empty()) throw std::runtime_error(describe());
+  std::vector<Millis> reached(kSlotCount);
+  for (const auto& [share, track] : tracks_)
+    for_each_end(track, [&](Slot slot, Millis end) { reached[slot] = std::max(reached[slot], end); });
+  bool cut_short = ends_in_damage_;
+  for (const TrackState& track : last_listed_)
+    for_each_end(track,
+                 [&](Slot slot, Millis end) { cut_short |= end > reached[slot] && wanted_.contains(slot); });
+  if (!cut_short) return all.back().last;
+  throw std::runtime_error(fmt::format(
+      "a file is missing or damaged, so the backup's latest changes cannot be restored, and nothing "
+      "was changed. To return to an earlier time, give --until. {}",
+      describe()));
+}
+
 std::string FollowedBackup::describe() const {
   const std::vector<Span> all = spans();
   std::string text = folder_.string() + " covers ";
@@ -118,6 +150,7 @@ std::vector<EntrySource> FollowedBackup::sources_at(Millis time) const {
         fmt::format("the backup does not cover {}{}, so nothing was changed. {}", shown_time(time),
                     lacking == wanted_ ? "" : fmt::format(" for slots {:.200}", lacking.text()), describe()));
   }
+  const auto held = std::make_shared<HeldFiles>();
   std::vector<EntrySource> sources;
   SlotSet left = wanted_;
   for (const auto& [share, track] : tracks_) {
@@ -126,7 +159,7 @@ std::vector<EntrySource> FollowedBackup::sources_at(Millis time) const {
     left = left - slots;
     sources.push_back({(share.path() / ShareFolder::base_name(track.id)).string() + " with its changes",
                        slots, track.base_bytes + track.changes_bytes,
-                       std::bind_front(read_until, share, track, slots, time)});
+                       std::bind_front(read_until, held, share, track, slots, time)});
   }
   return sources;
 }

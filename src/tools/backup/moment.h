@@ -18,6 +18,9 @@ class FollowedBackup {
   // The times that it has for all of the wanted slots, oldest first.
   std::vector<Span> spans() const;
   std::string describe() const;  // That in words, with any damage that it has met.
+  // The end of the last span. Throws std::runtime_error if there is none, or if files have been lost that
+  // would have reached a later time.
+  Millis latest() const;
   // They hold every change from before that time, and no other. Throws std::runtime_error unless the time is
   // covered.
   std::vector<EntrySource> sources_at(Millis time) const;
@@ -29,6 +32,8 @@ class FollowedBackup {
   const SlotSet wanted_;
   std::vector<std::pair<ShareFolder, TrackState>> tracks_;  // Newest first.
   std::vector<std::string> damage_;
+  std::vector<TrackState> last_listed_;  // By each share's newest file.
+  bool ends_in_damage_ = false;          // Such a file of a wanted share cannot be read.
 };
 
 }  // namespace quorate::tools

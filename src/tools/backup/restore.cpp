@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/protocol.h"
 #include "client/fan_out.h"
 #include "keyspace/effects.h"
 #include "os/clock.h"
@@ -75,7 +76,15 @@ Restore::Restore(BackupJob job, Selection selection, bool replace)
 
 void Restore::check() {
   const Json status = Session(job_.seed, job_.access).status();
-  client::fan_out(targets_.size(), [&](std::size_t index) { check(targets_[index]); });
+  if (contents_.pattern() && status.at("protocol_level") < kThirdProtocolLevel)
+    throw std::runtime_error(
+        "--match needs protocol level 3, so nothing was changed. Upgrade every node first");
+  client::fan_out(targets_.size(), [&](std::size_t index) {
+    Target& target = targets_[index];
+    check(target);
+    const std::string run = Importer(*target.primary, job_.access).probe();
+    if (target.run.empty()) target.run = run;
+  });
   if (!status.at("reshard").is_null() && !waits_for_restores(status))
     throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");
   std::vector<Address> nodes = nodes_;
@@ -105,12 +114,15 @@ void Restore::check(const Target& target) const {
                     "{}. Nothing was changed",
                     name, shown_bytes(target.bytes_after), shown_bytes(target.disk)));
   }
-  importer_for(target).probe();
   if (replace_ || contents_.pattern() || target.restored != target.shard.slots || !contents_.has_functions())
     return;
   client::Client primary(target.primary->address(), job_.access, kBackupTimeout);
   if (!primary.demand({"FUNCTION", "LIST"}).elements.empty())
     throw std::runtime_error(name + " holds functions, and so does the backup: give --replace");
+}
+
+Importer Restore::importer_for(const Target& target) const {
+  return {*target.primary, job_.access, {target.run, target.restored}};
 }
 
 void Restore::begin(Target& target) const {
@@ -128,30 +140,36 @@ void Restore::end(const Target& target) const {
 void Restore::run(BackupProgress& progress) {
   check();  // The operator may have taken a while to agree.
   progress.shards = contents_.parts().size();
-  if (contents_.pattern()) return put_matching_keys(progress);
   try {
-    std::vector<Target*> left;
-    for (Target& target : targets_) left.push_back(&target);
-    for (int loads = 1; !left.empty(); ++loads) {
-      client::fan_out(left.size(), [&](std::size_t index) { begin(*left[index]); });
-      left = load(left, progress);
-      for (const Target* target : left) {
-        const std::string news = "a request for slots " + target->restored.text() + " is in doubt";
-        if (loads == kMaxLoads) throw std::runtime_error(news);
-        fmt::print(stderr, "Since {}, their shard is restored again from its start\n", news);
-      }
-    }
-    client::fan_out(targets_.size(), [&](std::size_t index) { end(targets_[index]); });
+    client::fan_out(targets_.size(), [&](std::size_t index) { importer_for(targets_[index]).claim(); });
+    contents_.pattern() ? put_matching_keys(progress) : replace_slots(progress);
+  } catch (const Overtaken&) {
+    throw;
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
-        fmt::format("{}; the restore is incomplete, so run it again with --replace. Until then, the slots "
-                    "that it has emptied refuse clients",
-                    error.what()));
+        fmt::format("{}; the restore is incomplete, so run it again with --replace{}", error.what(),
+                    contents_.pattern() ? "" : ". Until then, the slots that it has emptied refuse clients"));
   }
 }
 
+void Restore::replace_slots(BackupProgress& progress) {
+  std::vector<Target*> left;
+  for (Target& target : targets_) left.push_back(&target);
+  for (int loads = 1; !left.empty(); ++loads) {
+    client::fan_out(left.size(), [&](std::size_t index) { begin(*left[index]); });
+    left = load(left, progress);
+    for (const Target* target : left) {
+      const std::string news = "a request for slots " + target->restored.text() + " is in doubt";
+      if (loads == kMaxLoads) throw std::runtime_error(news);
+      importer_for(*target).claim();
+      fmt::print(stderr, "Since {}, their shard is restored again from its start\n", news);
+    }
+  }
+  client::fan_out(targets_.size(), [&](std::size_t index) { end(targets_[index]); });
+}
+
 // A request ends with a slot, so that keys which share a hash tag change together, unless it has grown large.
-void Restore::put_matching_keys(BackupProgress& progress) try {
+void Restore::put_matching_keys(BackupProgress& progress) {
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
     target.keys = matching_.survey(*target.primary, job_.access, target.restored);
@@ -189,9 +207,6 @@ void Restore::put_matching_keys(BackupProgress& progress) try {
     share.for_each([&](Slot slot) { add(slot, {}, true); });  // The backup has nothing of some.
     send_over(0);
   });
-} catch (const std::runtime_error& error) {
-  throw std::runtime_error(
-      fmt::format("{}; the restore is incomplete, so run it again with --replace", error.what()));
 }
 
 void Restore::for_each_share(BackupProgress& progress, ShareTask task) const {

@@ -18,6 +18,7 @@ class Restore {
     std::uint64_t bytes_after = 0;
     std::uint64_t maxmemory = 0;
     std::uint64_t disk = 0;
+    std::string run;    // As in Claim. The first check takes it, and every try keeps it.
     std::string token;  // Of the present try to load it.
   };
 
@@ -33,7 +34,7 @@ class Restore {
   void run(BackupProgress& progress);
 
  private:
-  Importer importer_for(const Target& target) const { return {*target.primary, job_.access}; }
+  Importer importer_for(const Target& target) const;
   void check(const Target& target) const;
   void begin(Target& target) const;
   void end(const Target& target) const;
@@ -41,6 +42,7 @@ class Restore {
   std::vector<Target*> load(const std::vector<Target*>& targets, BackupProgress& progress) const;
   using ShareTask = absl::FunctionRef<void(const BackupContents::Part&, const SlotSet& share)>;
   void for_each_share(BackupProgress& progress, ShareTask task) const;
+  void replace_slots(BackupProgress& progress);
   void put_matching_keys(BackupProgress& progress);
 
   const BackupJob job_;

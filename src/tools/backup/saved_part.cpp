@@ -6,6 +6,7 @@
 
 #include "base/entry.h"
 #include "keyspace/strings.h"
+#include "tools/backup/held_files.h"
 
 namespace quorate::tools {
 
@@ -69,10 +70,11 @@ void for_each_item(const Keyspace& scratch, Slot slot, const Keyspace::Visit& vi
 }
 
 EntrySource EntrySource::of_file(const std::filesystem::path& folder, const storage::ArchivePart& stored) {
-  return {folder / stored.file, stored.slots, stored.bytes, [=](Visit visit) {
-            storage::read_part(folder, stored,
-                               [&](std::string_view entries) { visit(entries, stored.slots); });
-          }};
+  const auto read = [=, held = std::make_shared<HeldFiles>()](Visit visit) {
+    storage::read_part(held->read(folder / stored.file), folder, stored,
+                       [&](std::string_view entries) { visit(entries, stored.slots); });
+  };
+  return {folder / stored.file, stored.slots, stored.bytes, read};
 }
 
 SavedPart::SavedPart(EntrySource source) : source_(std::move(source)) {

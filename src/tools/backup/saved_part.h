@@ -20,7 +20,7 @@ struct EntrySource {
   std::string name;
   SlotSet slots;
   std::uint64_t bytes = 0;          // At most.
-  std::function<void(Visit)> read;  // The same each time.
+  std::function<void(Visit)> read;  // The same each time, since the first call takes hold of the files.
 };
 
 class SavedPart {

@@ -19,7 +19,8 @@ constexpr std::uint64_t kFilesInAFolder = 10'000;
 // A file of changes, with its first block read.
 class ChangesFile {
  public:
-  ChangesFile(fs::path path, std::uint64_t number) : path_(std::move(path)), number_(number) {
+  ChangesFile(storage::BlockReader blocks, fs::path path, std::uint64_t number)
+      : path_(std::move(path)), number_(number), blocks_(std::move(blocks)) {
     std::optional<std::vector<TrackState>> listed = decoded<std::vector<TrackState>>(next_block(0));
     if (!listed) fail();
     tracks = std::move(*listed);
@@ -42,8 +43,7 @@ class ChangesFile {
  private:
   const fs::path path_;
   const std::uint64_t number_;
-  storage::PosixFileSystem files_{path_.parent_path(), storage::PosixFileSystem::Mode::kReadOnly};
-  storage::BlockReader blocks_{files_, path_.filename(), 0};
+  storage::BlockReader blocks_;
 };
 
 }  // namespace
@@ -113,13 +113,22 @@ std::vector<std::uint64_t> ShareFolder::files() const {
 }
 
 std::vector<TrackState> ShareFolder::tracks_in(std::uint64_t file) const {
-  ChangesFile changes(path_of(file), file);
+  ChangesFile changes(read_blocks(path_of(file)), path_of(file), file);
   std::uint64_t size = storage::kBlockHeaderBytes + encoded(changes.tracks).size();
   for (const TrackState& track : changes.tracks)
     size += track.bytes_here != 0 ? storage::kBlockHeaderBytes + track.bytes_here : 0;
   if (fs::file_size(path_of(file)) < size)
     changes.fail();  // It may still be on its way from another machine.
   return std::move(changes.tracks);
+}
+
+std::optional<std::vector<TrackState>> ShareFolder::last_listed() const {
+  const std::vector<std::uint64_t> numbers = files();
+  try {
+    return numbers.empty() ? std::vector<TrackState>() : tracks_in(numbers.back());
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 std::vector<TrackState> ShareFolder::tracks(std::vector<std::string>& damage) const {
@@ -144,9 +153,9 @@ std::vector<TrackState> ShareFolder::tracks(std::vector<std::string>& damage) co
   return tracks;
 }
 
-TrackState ShareFolder::read(std::uint64_t file, TrackId id,
+TrackState ShareFolder::read(HeldFiles& held, std::uint64_t file, TrackId id,
                              absl::FunctionRef<void(const feed::Batch&)> visit) const {
-  ChangesFile changes(path_of(file), file);
+  ChangesFile changes(held.read(path_of(file)), path_of(file), file);
   for (TrackState& track : changes.tracks) {
     if (track.id != id) {
       changes.skip(track);
@@ -187,7 +196,7 @@ void ShareFolder::write(std::uint64_t file, const std::vector<Section>& sections
 }
 
 // After a long pause, the old tracks stay until new ones have all of their slots.
-void ShareFolder::prune(Millis horizon) const {
+void ShareFolder::prune(Millis horizon, const std::vector<TrackState>& growing) const {
   std::vector<std::string> damage;
   const std::vector<TrackState> all = tracks(damage);
   SlotSet newer;
@@ -196,10 +205,9 @@ void ShareFolder::prune(Millis horizon) const {
     const bool replaced = std::ranges::all_of(track->reaches, [&](const TrackState::Reach& reach) {
       return reach.cursor.through < horizon && (reach.slots - newer).empty();
     });
-    if (replaced) {
-      fs::remove(path_ / base_name(track->id));
+    if (replaced && std::ranges::count(growing, track->id, &TrackState::id) == 0 &&
+        remove_unless_pinned(path_ / base_name(track->id)))
       newest_removed = std::max(newest_removed, track->id);
-    }
     newer = newer | track->slots_at(track->from + 1);
   }
   // A kill can leave a base that no file lists.

@@ -6,6 +6,7 @@
 
 #include "replication/feed/messages.h"
 #include "storage/archive.h"
+#include "tools/backup/held_files.h"
 #include "tools/backup/times.h"
 
 namespace quorate::tools {
@@ -60,15 +61,19 @@ class ShareFolder {
   std::vector<std::uint64_t> files() const;  // The numbers of the files of changes, in order.
 
   std::vector<TrackState> tracks_in(std::uint64_t file) const;
+  // As the newest file lists them, whether or not their other files are there. None if that file is damaged.
+  std::optional<std::vector<TrackState>> last_listed() const;
   // Each track that has its base, as far as its files go with none missing. It adds a line to `damage` for
   // each file that it could not read.
   std::vector<TrackState> tracks(std::vector<std::string>& damage) const;
   // Visits the track's batches in that file, and returns its state after them.
-  TrackState read(std::uint64_t file, TrackId id, absl::FunctionRef<void(const feed::Batch&)> visit) const;
+  TrackState read(HeldFiles& held, std::uint64_t file, TrackId id,
+                  absl::FunctionRef<void(const feed::Batch&)> visit) const;
 
   void write(std::uint64_t file, const std::vector<Section>& sections) const;
-  // Removes the tracks that newer ones replace for all times from `horizon` on.
-  void prune(Millis horizon) const;
+  // Removes the tracks that newer ones replace for all times from `horizon` on. It spares those that are
+  // `growing`, since they may yet reach such a time, and those that a restore is reading.
+  void prune(Millis horizon, const std::vector<TrackState>& growing = {}) const;
 
  private:
   explicit ShareFolder(std::filesystem::path path) : path_(std::move(path)) {}

@@ -5,8 +5,10 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
+#include <ctime>
 #include <optional>
 #include <regex>
+#include <set>
 #include <stdexcept>
 
 namespace quorate::tools {
@@ -42,6 +44,24 @@ std::optional<Millis> span_in(std::string text) {
 // "25" after a decimal point is 250.
 Millis thousandths(const std::string& digits) { return std::stoi((digits + "000").substr(0, 3)); }
 
+// The C library is asked, so that TZ means what it does to `date`. Abseil takes a rule such as JST-9 for UTC.
+std::int64_t local_offset_at(std::time_t time) {
+  std::tm local{};
+  ::tzset();
+  ::localtime_r(&time, &local);
+  return local.tm_gmtoff;
+}
+
+// The seconds by which this machine's clocks were ahead of UTC when they showed that time.
+std::int64_t local_offset_for(std::time_t shown) {
+  constexpr std::time_t kDay = 86'400;
+  std::set<std::int64_t> offsets{local_offset_at(shown - kDay), local_offset_at(shown + kDay)};
+  std::erase_if(offsets, [&](std::int64_t offset) { return local_offset_at(shown - offset) != offset; });
+  if (offsets.size() == 1) return *offsets.begin();
+  throw std::invalid_argument(
+      "this machine's clocks changed around that time, so add Z or an offset such as +01:00");
+}
+
 std::optional<Millis> date_and_time_in(const std::string& text) {
   static const std::regex kTime(
       R"((\d{4})[-/]?(\d\d)[-/]?(\d\d)(?:[t_]|,? +)(\d\d?):?(\d\d)(?::?(\d\d)(?:[.,](\d+))?)?)"
@@ -55,13 +75,8 @@ std::optional<Millis> date_and_time_in(const std::string& text) {
     return std::nullopt;
   const int offset = (parts[9] == '-' ? -60 : 60) * (60 * number(10) + number(11));
   const bool local = !parts[8].matched && !parts[9].matched;
-  const absl::TimeZone::TimeInfo time =
-      (local ? absl::LocalTimeZone() : absl::FixedTimeZone(offset)).At(civil);
-  if (time.kind != absl::TimeZone::TimeInfo::UNIQUE) {
-    throw std::invalid_argument(
-        "this machine's clocks changed around that time, so add Z or an offset such as +01:00");
-  }
-  return absl::ToUnixMillis(time.pre) + thousandths(parts[7]);
+  const std::time_t shown = civil - absl::CivilSecond();
+  return 1000 * (shown - (local ? local_offset_for(shown) : offset)) + thousandths(parts[7]);
 }
 
 }  // namespace

@@ -60,6 +60,36 @@ TEST_F(Moment, AnOldTrackGoesOnlyOnceANewerOneHasItsSlots) {
   EXPECT_THAT(share_.files(), ElementsAre(2));
 }
 
+TEST_F(Moment, PruningSparesATrackThatIsCatchingUpOrBeingRestored) {
+  save_track(10, 20, false);
+  const std::vector<TrackState> growing = share_.tracks_in(1);
+  save_track(200, 210, false);
+  share_.prune(100, growing);
+  {
+    const SavedPart part(backup().sources_at(20).at(0));
+    share_.prune(100);
+    EXPECT_THAT(share_.files(), ElementsAre(1, 2));
+  }
+  share_.prune(100);
+  EXPECT_THAT(share_.files(), ElementsAre(2));
+}
+
+TEST_F(Moment, ALostFileDoesNotMoveTheLatestTimeBack) {
+  save_track(10, 20, false);
+  ShareFolder::Section section{share_.tracks_in(1).at(0)};
+  const auto save = [&](std::uint64_t file, Millis through) {
+    section.track.reaches[0].cursor.through = through;
+    share_.write(file, {section});
+  };
+  save(3, 40);
+  EXPECT_THROW(backup().latest(), std::runtime_error);
+  EXPECT_EQ(backup().sources_at(20).size(), 1);
+  save(2, 30);
+  EXPECT_EQ(backup().latest(), 40);
+  std::filesystem::resize_file(share_.path() / "0" / "3.changes", 10);
+  EXPECT_THROW(backup().latest(), std::runtime_error);
+}
+
 // Slot 0 moves to a shard whose clock is behind, and which has another library.
 TEST_F(Moment, EachSlotEndsAtItsOwnFirstLateChangeAndHasItsOwnLibrary) {
   save_track(10, 30, false,
@@ -86,6 +116,15 @@ TEST(Times, AreReadAsPeopleTypeThem) {
   for (const char* typed : {"", "12:02", "2027-02-30T12:02:00Z", "2027-01-08T12:02:60Z"})
     EXPECT_THROW(parse_time(typed, kTime), std::invalid_argument) << typed;
   EXPECT_THROW(parse_span("24"), std::invalid_argument);
+}
+
+TEST(Times, AreLocalByARuleInTzToo) {
+  ::setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3", 1);
+  EXPECT_EQ(shown_time(parse_time("2027-01-08 13:02", 0)), "2027-01-08T12:02:00.000Z");
+  EXPECT_EQ(shown_time(parse_time("2027-03-28 03:00", 0)), "2027-03-28T01:00:00.000Z");
+  for (const char* skipped_or_repeated : {"2027-03-28 02:30", "2027-10-31 02:30"})
+    EXPECT_THROW(parse_time(skipped_or_repeated, 0), std::invalid_argument);
+  ::unsetenv("TZ");
 }
 
 }  // namespace
