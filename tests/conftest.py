@@ -66,6 +66,20 @@ def with_mount():
 
 
 @pytest.fixture
+def in_container(with_mount, folder):
+    """in_container(bytes) gives a Node.wrapper under which the node reads this limit, which nothing enforces."""
+
+    def wrapper(limit):
+        groups = folder / f"groups-{limit}"
+        (groups / "memory").mkdir(parents=True, exist_ok=True)
+        for name in "memory.max", "memory/memory.limit_in_bytes":
+            (groups / name).write_text(str(limit))
+        return with_mount(f"--bind {groups} /sys/fs/cgroup")
+
+    return wrapper
+
+
+@pytest.fixture
 def make_cluster(ports, folder):
     """make_cluster(shards=3, replicas=2, racks=3, spares=0, env={...}, **settings) gives a healthy Cluster.
 

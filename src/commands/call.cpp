@@ -63,6 +63,8 @@ void Call::require_room(std::size_t bytes) const {
   throw Stopped();
 }
 
+Allowance& Call::allowance() const { return executor.parts().current.allowance; }
+
 void Call::fail_arity() const { fail(arity_error(command)); }
 
 bool Call::reply_is_too_long() const {
@@ -79,6 +81,8 @@ void Call::check_time() const {
 bool Call::block(const Wait& wait) const {
   if (!may_block) return false;
   Executor::Parts& parts = executor.parts();
+  parts.check_growth();
+  if (parts.current.stopped) throw Stopped();
   parts.waiters.block(*this, wait, parts.now);
   parts.current.blocked = true;
   return true;

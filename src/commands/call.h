@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/allowance.h"
 #include "base/random.h"
 #include "base/slots.h"
 #include "commands/arguments.h"
@@ -77,6 +78,9 @@ struct Call {
   // Gives up the request with OOM, by throwing Stopped, unless the node has room for it to add this much
   // more.
   void require_room(std::size_t bytes) const;
+  // Working memory that grows with the data must be taken from this first, before any change that cannot be
+  // undone. If too little is left, the request is given up.
+  Allowance& allowance() const;
   void fail_arity() const;
   // Ask after writing a value and before removing it. If so, change nothing; the client gets an error.
   bool reply_is_too_long() const;

@@ -80,6 +80,9 @@ enum Flag : Flags {
   kReturnsPairs = 1ULL << 45,  // With no WITHSCORES, its reply can hold pairs, which RESP3 nests differently.
   kNoWithScores = 1ULL << 46,  // It reads a sorted set, and any WITHSCORES among its arguments is data.
   kInAnyRole = 1ULL << 47,     // It neither shows nor changes a key, so a standby runs it too.
+  // It may use more memory, but runs at the limit, as in Redis. Far past the limit it is undone if it has
+  // used more. A write that has neither this flag nor kGrows must add nothing.
+  kMayGrow = 1ULL << 48,
 };
 
 // The family that documentation lists it under. Most are ACL categories too.

@@ -9,6 +9,7 @@
 #include "commands/parts.h"
 #include "commands/tagged.h"
 #include "commands/unknown_time.h"
+#include "keyspace/sorted_set/sorted_set.h"
 
 namespace quorate::commands {
 namespace {
@@ -70,12 +71,30 @@ bool would_exceed_memory(Parts& parts, const Command& command) {
   return (command.flags & (kGrows | kRunsOthers)) == kGrows && parts.out_of_memory();
 }
 
-// The reply to a write that cannot be undone may be all that is left of a value, so no lack of room cuts it.
+// The reply to a write may be all that is left of a value. So a lack of room cuts it only if the write can be
+// undone, or asks Call::reply_is_too_long() before it changes anything.
 std::size_t longest_reply(const Options& options, const Command* command) {
   const bool leaves_no_trace =
-      command != nullptr &&
-      (command->has(kUndoable) || (command->flags & (kRead | kWrite | kRunsOthers)) == kRead);
-  return std::min(options.max_reply_bytes, leaves_no_trace ? options.room_for_request : SIZE_MAX);
+      command != nullptr && command->has(kRead | kUndoable | kRunsOthers | kReturnsValue | kBlocking);
+  if (!leaves_no_trace) return options.max_reply_bytes;
+  // ONCE adds its reply to the data as well.
+  constexpr std::size_t kAlwaysAllowed = 4 << 20;
+  const std::size_t room = options.room_for_request;
+  return std::min(
+      {options.max_reply_bytes, room, is_once(*command) ? std::max(room / 2, kAlwaysAllowed) : room});
+}
+
+// What a request may add is in its working memory and in the data at once, and the allocator rounds it up.
+Allowance allowance_for_request(const Options& options) {
+  return Allowance(std::min(options.room_for_request, SIZE_MAX / 9) * 9 / 4);
+}
+
+// Reading a sorted set can build its order, which an overfull shard has no room to keep.
+void drop_orders(const Call& call) {
+  call.executor.parts().table.for_each_key(call.command, call.args, [&](std::string_view key) {
+    const keyspace::Item* const item = call.db.peek(call.slot, key);
+    if (auto* const set = item != nullptr ? item->as<keyspace::SortedSet>() : nullptr) set->drop_order();
+  });
 }
 
 // Why the request may be neither run nor queued, in the order in which Redis checks.
@@ -124,8 +143,12 @@ void Parts::run(Call& call) {
     stop("ERR This cluster is set to read-only, and refuses every write; see quorate unfence");
     return call.fail(stop_error);
   }
-  if (!db.undoable() && (call.command.has(kUndoable) || current.only_looks || may_be_too_large(call)))
+  if (!db.undoable() && (call.command.has(kUndoable) || current.only_looks || may_be_too_large(call) ||
+                         (call.command.has(kMayGrow) && is_overfull())))
     begin_undo(call);
+  current.may_have_grown |= call.command.has(kGrows | kMayGrow) && !call.command.has(kRunsOthers);
+  const Allowance allowance = current.allowance;
+  const std::size_t bytes_before = db.used_bytes();
   try {
     if (!knows_time) [[unlikely]]
       require_time_for_keys(call);
@@ -134,13 +157,18 @@ void Parts::run(Call& call) {
     const bool timed_out = call.session.blocked && call.session.blocked->end == Blocked::End::kTimeout;
     timed_out ? call.reply.null_array() : call.command.handler(call);
   } catch (const keyspace::TooManyEffects&) {
-    if (current.effects_meet_room) stop_for_room();
+    if (current.effects_meet_room) stop_for_size();
     stop(fmt::format("ERR One request may write {} bytes at most, so nothing was changed",
                      options.max_effect_bytes));
+    call.fail(stop_error);
+  } catch (const Allowance::Exceeded&) {
+    stop_for_size();
     call.fail(stop_error);
   } catch (const Stopped&) {
     call.fail(stop_error);
   }
+  current.allowance = allowance;  // The command has freed its working memory.
+  if (db.used_bytes() > bytes_before && !call.command.has(kGrows) && is_overfull()) drop_orders(call);
   notifier.command_ended(call);
   if (call.session.tracking) [[unlikely]]
     tracker.command_ended(call);
@@ -254,6 +282,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   const std::size_t change_mark = parts.listening ? parts.waiters.change_mark() : 0;
   const Slot slot = request.slot.value_or(0);
   parts.current = {&session, request.slot};
+  parts.current.allowance = allowance_for_request(parts.options);
   if (session.stale_reads) [[unlikely]]
     parts.current.only_looks =
         !request.command->has(kAdmin | kInAnyRole) && parts.db.is_passive(request.slot);
@@ -265,7 +294,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   if (parts.db.undoable() || parts.current.stopped) {
     parts.conclude(call, out, start);
   } else if (reply.overflowed()) [[unlikely]] {
-    out.truncate(start);
+    out.take_back(start);
     resp::Writer(out).error(
         fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.reply_limit));
   }

@@ -39,7 +39,9 @@ class Host {
   virtual bool has_stood_in_for(Slot /*slot*/) { return false; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
-  // Why they must be refused whatever maxmemory is, if they must. No key is evicted for that.
+  // Whether the data is so far past its limit that no request at all may add to it.
+  virtual bool is_far_past_memory_limit() { return false; }
+  // Why commands that grow must be refused whatever maxmemory is, if they must. No key is evicted for that.
   virtual std::optional<resp::Reason> shortage() { return std::nullopt; }
   virtual bool may_evict(Slot slot) { return is_open(slot, true); }
   // Whether the gate was open, when the request began, for this slot, or with none for the whole shard, which

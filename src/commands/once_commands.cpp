@@ -51,6 +51,9 @@ void repeat(Call& call, const Command& inner, const keyspace::Item& token, std::
   if (!value.starts_with(header)) {
     return call.fail("ERR This ONCE token was used with another command or other arguments");
   }
+  // The command has run, so no lack of room may put an error in the place of its reply.
+  call.reply.set_limit(
+      std::min(call.executor.options().max_reply_bytes, call.reply.limit() + 2 * stored.size()));
   replay(inner, call.args.subspan(kInnerAt), stored, call.reply);
 }
 

@@ -99,9 +99,12 @@ void Executor::Parts::begin_undo(const Call& call) {
   const std::size_t brought =
       size_of(call.args) + (call.session.in_multi ? call.session.transaction->bytes() : 0);
   current.far_bytes = db.used_bytes() + 2 * brought + kLeeway;
-  const bool stores = (call.command.flags & (kGrows | kRunsOthers)) == kGrows;
-  current.effects_meet_room = stores && options.room_for_request < options.max_effect_bytes;
-  db.begin_undo(current.effects_meet_room ? options.room_for_request : options.max_effect_bytes);
+  current.began_overfull = is_overfull();
+  // A read changes only what has expired, which its client cannot help.
+  const bool writes = call.command.has(kWrite | kRunsTransaction);
+  current.effects_meet_room = writes && options.room_for_request < options.max_effect_bytes;
+  db.begin_undo(current.effects_meet_room ? options.room_for_request : options.max_effect_bytes,
+                writes ? &current.allowance : nullptr);
   messages_before_undo = messages.size();
 }
 
@@ -117,6 +120,7 @@ void Executor::Parts::run_inside(const Call& outer, const Command& command, Args
   // Overwrites add no data, but their effects take memory on every copy.
   if (command.has(kWrite) && db.undoable() && db.recorded_bytes() > current.far_bytes + db.used_bytes())
     stop("ERR The request has written far more than this shard holds, so nothing was changed");
+  if (command.has(kIrrevocable)) check_growth();
   if (current.stopped) return reply.error(stop_error);
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);
@@ -129,6 +133,19 @@ void Executor::Parts::stop(std::string error) {
 void Executor::Parts::stop_for_room() {
   current.out_of_memory = true;
   stop(std::string(text_of(resp::Reason::kMachineFull)));
+}
+
+void Executor::Parts::stop_for_size() {
+  if (current.may_have_grown) return stop_for_room();
+  // OOM would tell the client to delete something, which may be just what it is trying to do.
+  stop(
+      "ERR The request needs more memory than the node has left for one, so nothing was changed; ask for "
+      "less at a time");
+}
+
+void Executor::Parts::check_growth() {
+  if (!current.began_overfull || !current.may_have_grown || current.stopped || !db.has_grown()) return;
+  stop(std::string(refuse_for_memory()));
 }
 
 void Executor::Parts::stop_for_long_reply() {
@@ -154,6 +171,7 @@ void Executor::Parts::check_time() {
 
 void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
   if (call.reply.overflowed()) stop_for_long_reply();
+  check_growth();
   if (current.only_looks && !current.changed_data) [[unlikely]] {
     // The source may have put off a deadline that has passed here.
     std::erase_if(messages, [](const Message& message) { return message.reach == Message::Reach::kNode; });
@@ -172,7 +190,7 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
   // Keys that expired outside the undo log stay gone, so their notifications stand.
   std::erase_if(messages, [](const Message& message) { return message.reach != Message::Reach::kNode; });
   current.wrote = false;
-  out.truncate(start);
+  out.take_back(start);
   resp::Writer(out).error(call.command.has(kRunsTransaction) && !must_retry() && !current.put_off
                               ? discarded_error(stop_error)
                               : stop_error);

@@ -57,6 +57,11 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
   void close_revoked(Session* own);
   bool out_of_memory() const { return (host.out_of_memory() && !evictor.lends_room()) || host.shortage(); }
+  // Whether a request must leave the data no larger, whatever its commands and flags.
+  bool is_overfull() const {
+    return (host.is_far_past_memory_limit() && !evictor.lends_room()) ||
+           host.shortage() == resp::Reason::kMachineFull;
+  }
   // Returns the error for the running command. A transaction that has begun is given up with it.
   std::string_view refuse_for_memory();
 
@@ -67,6 +72,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
   void stop_for_room();
+  void stop_for_size();  // It has outgrown the room for one request.
+  // Stops a request that has added to an overfull shard. Call it before anything that cannot be undone.
+  void check_growth();
   void stop_for_long_reply();
   void stop_script_at(std::string_view limit);
   // Stops the request, or the script that is running, if it has used up its processor time.
@@ -113,6 +121,10 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool out_of_memory = false;      // Something in it was refused for that reason.
     // Once the data has grown to this, the limit of memory stops even a request that has written.
     std::size_t far_bytes = SIZE_MAX;
+    bool began_overfull = false;
+    bool may_have_grown = false;
+    // For the data that it adds, its undo log and the running command's working memory.
+    Allowance allowance{};
     bool in_script = false;
     lua::TimeBudget script_budget;
     lua::TimeBudget request_budget;

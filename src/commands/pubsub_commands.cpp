@@ -58,6 +58,8 @@ void publish(Call& call) {
   const Publishing publishing = parts.current.in_script || call.session.in_multi ? Publishing::kInside
                                 : call.session.gateway                           ? Publishing::kForGateway
                                                                                  : Publishing::kDirect;
+  if (publishing == Publishing::kInside)
+    call.require_room(parts.current.published_bytes + size_of(call.args));
   // A gateway takes this for the command's own reply, so its client's other messages do not wait behind
   // retries.
   if (kReach == Message::Reach::kCluster && parts.host.is_backed_up(call[1], publishing))

@@ -70,6 +70,7 @@ struct Sample {
         emit(Member(parts...));
       });
     } else {
+      call.allowance().take(2 * wanted * sizeof(const char*));
       for (absl::flat_hash_set<const char*> seen(wanted); seen.size() < wanted;) {
         const Member member = source.pick(call.random());
         if (seen.insert(name_of(member).data()).second) emit(member);

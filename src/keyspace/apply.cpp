@@ -9,6 +9,7 @@
 #include "keyspace/message_effects.h"
 #include "keyspace/prefetcher.h"
 #include "keyspace/strings.h"
+#include "keyspace/undo.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -231,7 +232,7 @@ bool visit_operands(
   return entries.empty();
 }
 
-bool replay(std::string_view entry, Object& object) {
+bool replay(std::string_view entry, Object& object, const Undo* undo) {
   if (entry.empty()) return true;
   ByteReader in(entry);
   in.raw(kEntryHeaderSize);
@@ -240,6 +241,7 @@ bool replay(std::string_view entry, Object& object) {
     if ((byte & kSameKey) == 0) in.string();
     const EffectCode code = byte & ~kSameKey;
     if (type_of(code) != object.type() || !object.apply(code, in)) return false;
+    if (undo != nullptr) undo->check_allowance();
   }
   return in.ok();
 }

@@ -31,8 +31,9 @@ bool visit_operands(
     std::string_view entries,
     const std::function<void(Slot, std::string_view key, EffectCode, std::string_view operands)>& visit);
 
-// Applies the effects of one entry, if there is one, to the object, whatever keys they name.
-bool replay(std::string_view entry, Object& object);
+// Applies the effects of one entry, if there is one, to the object, whatever keys they name. With
+// `undo`, it throws once the object has outgrown that log's allowance.
+bool replay(std::string_view entry, Object& object, const Undo* undo = nullptr);
 // A copy made by replaying the object's walk.
 std::unique_ptr<Object> clone(const Object& object);
 

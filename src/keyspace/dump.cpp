@@ -16,10 +16,10 @@ enum class Form : std::uint8_t { kPayload = 0, kEntry = 1 };
 
 std::uint64_t checksum(std::string_view bytes) { return Digest().add(bytes).value(); }
 
-void record_whole(const Object& object, Recorder out) {
+void record_whole(const Object& object, Recorder out, Allowance allowance = Allowance()) {
   constexpr std::size_t kStep = 1 << 20;
-  for (const std::unique_ptr<Walk> walk = object.walk(); !walk->next(out, kStep);) {
-  }
+  for (const std::unique_ptr<Walk> walk = object.walk(); !walk->next(out, kStep);)
+    allowance.require(out.written());
 }
 
 bool is_empty(const Object& object) {
@@ -38,7 +38,8 @@ bool restore_packed_hash(Keyspace& keyspace, std::string_view key, std::string_v
 
 bool restore_object(Keyspace& keyspace, std::string_view key, Type type, std::string_view entry) {
   const std::unique_ptr<Object> object = type == Type::kString ? nullptr : make_object(type);
-  if (object == nullptr || !replay(entry, *object) || (type != Type::kStream && is_empty(*object)))
+  if (object == nullptr || !replay(entry, *object, keyspace.store().undo()) ||
+      (type != Type::kStream && is_empty(*object)))
     return false;
   // A client may have written the payload, so this copy, like the followers, gets only what the walk says.
   keyspace.create(key, clone(*object));
@@ -48,7 +49,7 @@ bool restore_object(Keyspace& keyspace, std::string_view key, Type type, std::st
 
 }  // namespace
 
-std::string dump(const Item& item) {
+std::string dump(const Item& item, Allowance allowance) {
   std::string payload;
   ByteWriter out(payload);
   const bool walked = item.boxed() && item.type() != Type::kString;
@@ -57,11 +58,13 @@ std::string dump(const Item& item) {
   out.fixed(walked ? Form::kEntry : Form::kPayload);
   if (walked) {
     EntryWriter writer(payload);
-    record_whole(item.object(), {writer, 0, "."});
+    record_whole(item.object(), {writer, 0, "."}, allowance);
     writer.close();
   } else if (item.type() == Type::kHash) {
     out.raw(SpelledHash(PackedHash(item.payload())).bytes());
   } else {
+    allowance.require(string_value(item).size());
+    payload.reserve(kPrefixSize + string_value(item).size() + kChecksumSize);
     out.raw(string_value(item));
   }
   out.fixed(checksum(payload));

@@ -4,11 +4,13 @@
 #include <string>
 #include <string_view>
 
+#include "base/allowance.h"
 #include "keyspace/keyspace.h"
 
 namespace quorate::keyspace {
 
-std::string dump(const Item& item);
+// Throws Allowance::Exceeded if the payload does not fit.
+std::string dump(const Item& item, Allowance allowance = Allowance());
 // Whether the version and the checksum are right.
 bool is_dump(std::string_view payload);
 // Replaces the key with the value in a payload that is_dump() accepts. Returns false, having changed nothing,

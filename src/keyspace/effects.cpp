@@ -9,7 +9,10 @@ ByteWriter EntryWriter::add(Slot slot, std::string_view key, EffectCode code) {
   // An entry's size has 32 bits, and one effect takes about 1 GiB at most. Only the expiry of a huge hash's
   // fields and DUMP get this far: whatever has to be one entry runs under an undo log, with a lower limit.
   constexpr std::size_t kFullEntry = std::size_t{2} << 30;
-  if (undo_ != nullptr && out_.size() > limit_) throw TooManyEffects();
+  if (undo_ != nullptr) {
+    if (out_.size() > limit_) throw TooManyEffects();
+    undo_->check_allowance();
+  }
   if (listener_ != nullptr && code != kDropSlot) listener_->effect_added(slot, key, code);
   ByteWriter writer(out_);
   if (start_ == kClosed || slot != slot_ || out_.size() - start_ > kFullEntry) {

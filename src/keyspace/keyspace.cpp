@@ -78,8 +78,8 @@ void Keyspace::forget_recorded() {
   }
 }
 
-void Keyspace::begin_undo(std::size_t limit) {
-  undo_.open();
+void Keyspace::begin_undo(std::size_t limit, const Allowance* allowance) {
+  undo_.open(allowance);
   for (EntryWriter* writer : {&writer_, &side_writer_}) writer->begin_undo(undo_, limit);
 }
 

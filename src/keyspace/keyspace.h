@@ -48,12 +48,14 @@ class Keyspace final : public replication::Dataset {
   replication::Footprint written_keys() const { return written_.footprint(); }
   std::size_t recorded_bytes() const { return entry_.size() + side_entries_.size(); }
   // Between begin() and end(): logs changes until one of the next two calls. Meanwhile a change throws
-  // TooManyEffects once about `limit` bytes are recorded.
-  void begin_undo(std::size_t limit);
+  // TooManyEffects once about `limit` bytes are recorded, and Allowance::Exceeded once the changes have taken
+  // more memory than is left of `allowance`.
+  void begin_undo(std::size_t limit, const Allowance* allowance = nullptr);
   void commit();
   // Leaves the data and the recorded effects as they were at begin_undo().
   void roll_back();
   bool undoable() const { return undo_.is_open(); }
+  bool has_grown() const { return undo_.has_data_grown(); }  // Since begin_undo().
 
   // Looks for keys in another slot, such as the library's, and returns the slot that was in use. Effects
   // there form entries of their own, ahead of the one that begin() started.

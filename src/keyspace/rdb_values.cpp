@@ -18,28 +18,38 @@ using Kind = rdb::Value::Kind;
 rdb::StreamId exported(StreamId id) { return {id.millis, id.sequence}; }
 StreamId imported(rdb::StreamId id) { return {id.millis, id.sequence}; }
 
-void export_hash(const Hash& hash, rdb::Value& value) {
+void export_string(std::string_view string, rdb::Value& value, Allowance& allowance) {
+  allowance.take_element_of(value.strings);
+  allowance.take(string.size());
+  value.strings.push_back(string);
+}
+
+void export_hash(const Hash& hash, rdb::Value& value, Allowance& allowance) {
   value.strings.reserve(2 * hash.size());
   hash.for_each([&](const Field& field) {
-    value.strings.insert(value.strings.end(), {field.name, field.value});
+    for (const std::string_view string : {field.name, field.value}) export_string(string, value, allowance);
     if (field.deadline == kNoDeadline) return;
     value.deadlines.resize(hash.size());
     value.deadlines[value.strings.size() / 2 - 1] = field.deadline;
   });
 }
 
-void export_stream(const Stream& stream, rdb::Value& value) {
+void export_stream(const Stream& stream, rdb::Value& value, Allowance& allowance) {
   rdb::Stream& out = value.stream;
   stream.entries().walk({}, StreamId::max(), [&](const StreamEntry& entry) {
+    allowance.take_element_of(out.entries);
     out.entries.push_back({exported(entry.id), entry.pairs});
-    for (ByteReader names(entry.names), values(entry.values); names.left() > 0;)
-      value.strings.insert(value.strings.end(), {names.string(), values.string()});
+    for (ByteReader names(entry.names), values(entry.values); names.left() > 0;) {
+      export_string(names.string(), value, allowance);
+      export_string(values.string(), value, allowance);
+    }
     return true;
   });
   out.last_id = exported(stream.history().last_id);
   out.max_deleted_id = exported(stream.history().max_deleted_id);
   out.entries_added = stream.history().entries_added;
   for (const auto& [name, group] : stream.groups()) {
+    allowance.take(2 * sizeof(rdb::Stream::Pending) * (group.consumers.size() + group.pending.size()));
     rdb::Stream::Group& made = out.groups.emplace_back();
     made = {group.name, exported(group.last_delivered), group.entries_read};
     for (const auto& [key, consumer] : group.consumers)
@@ -82,17 +92,17 @@ void import_stream(Stream& stream, const rdb::Value& value, Recorder out) {
 
 }  // namespace
 
-rdb::Value export_value(Keyspace& keyspace, std::string_view key) {
+rdb::Value export_value(Keyspace& keyspace, std::string_view key, Allowance allowance) {
   const Item& item = *keyspace.find(key);
   rdb::Value value;
-  const auto add = [&](std::string_view element) { value.strings.push_back(element); };
+  const auto add = [&](std::string_view element) { export_string(element, value, allowance); };
   switch (item.type()) {
     case Type::kString:
       add(string_value(item));
       break;
     case Type::kHash:
       value.kind = Kind::kHash;
-      export_hash(Hash(keyspace, key), value);
+      export_hash(Hash(keyspace, key), value, allowance);
       break;
     case Type::kList:
       value.kind = Kind::kList;
@@ -111,7 +121,7 @@ rdb::Value export_value(Keyspace& keyspace, std::string_view key) {
       break;
     case Type::kStream:
       value.kind = Kind::kStream;
-      export_stream(*item.as<Stream>(), value);
+      export_stream(*item.as<Stream>(), value, allowance);
   }
   return value;
 }

@@ -16,6 +16,7 @@ class LongString final : public Object {
   explicit LongString(std::string_view value) : value_(value) {}
 
   std::string_view value() const { return value_; }
+  std::size_t capacity() const { return value_.capacity(); }
   void write(std::size_t offset, std::string_view bytes, Undo* undo = nullptr) {
     if (undo != nullptr && undo->covers(*this)) {
       const std::size_t start = std::min(offset, value_.size());
@@ -119,6 +120,10 @@ std::unique_ptr<Object> make_long_string() { return std::make_unique<LongString>
 
 std::string_view long_string_value(const Object& object) {
   return static_cast<const LongString&>(object).value();
+}
+
+std::size_t string_capacity(const Item& item) {
+  return item.boxed() ? static_cast<const LongString&>(item.object()).capacity() : item.payload().size();
 }
 
 void put_string(Store& store, Handle& handle, std::string_view value, UnixMillis deadline) {

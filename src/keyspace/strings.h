@@ -26,6 +26,8 @@ struct StringEffect {
 
 std::unique_ptr<Object> make_long_string();
 std::string_view long_string_value(const Object& object);
+// How long the string can grow where it lies.
+std::size_t string_capacity(const Item& item);
 
 // The item must be a string.
 inline std::string_view string_value(const Item& item) {

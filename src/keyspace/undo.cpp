@@ -1,8 +1,27 @@
 #include "keyspace/undo.h"
 
+#include <algorithm>
+
 namespace quorate::keyspace {
 
+void Undo::open(const Allowance* allowance) {
+  store_.undo_ = this;
+  allowance_ = allowance;
+  own_bytes_ = 0;
+  data_bytes_before_ = allocated_bytes;
+}
+
+bool Undo::has_data_grown() const {
+  std::size_t to_be_freed = 0;
+  for (const Object* object : left_) to_be_freed += object->bytes();
+  for (const Object* bin : bins_) to_be_freed += bin->bytes();
+  const bool drops_keys =
+      std::ranges::any_of(dropped_, [](const auto& slot) { return slot.second.table.size() > 0; });
+  return !drops_keys && allocated_bytes > data_bytes_before_ + to_be_freed;
+}
+
 std::string_view Undo::keep(std::string_view bytes) {
+  own_bytes_ += bytes.size();
   char* const copy = static_cast<char*>(arena_.allocate(bytes.size() + 1, 1));
   return {copy, copy_bytes(copy, bytes)};
 }
@@ -16,7 +35,9 @@ void Undo::save(const Handle& handle) {
     saved.image = reinterpret_cast<const Item*>(image.data());
   }
   saved.name = saved.image != nullptr ? saved.image->key() : keep(handle.key);
+  const std::size_t before = allocated_bytes;
   table.insert(place(saved), handle.hash);
+  data_bytes_before_ += allocated_bytes - before;
 }
 
 bool Undo::take(Object& object) {

@@ -10,6 +10,7 @@
 #include <memory_resource>
 #include <vector>
 
+#include "base/allowance.h"
 #include "keyspace/store.h"
 
 namespace quorate::keyspace {
@@ -22,10 +23,18 @@ class Undo {
   explicit Undo(Store& store) : store_(store) {}
 
   bool is_open() const { return store_.undo_ != nullptr; }
-  void open() { store_.undo_ = this; }
+  // The allowance, if any, must last until the log closes.
+  void open(const Allowance* allowance);
   // Each of these two closes it.
   void commit();
   void roll_back();
+  // Throws Allowance::Exceeded if the log, and what the data has taken since open(), no longer fit.
+  void check_allowance() const {
+    if (allowance_ != nullptr)
+      allowance_->require(own_bytes_ + allocated_bytes - std::min(allocated_bytes, data_bytes_before_));
+  }
+  // Whether the data would take more memory after commit() than it did before open().
+  bool has_data_grown() const;
 
   // For values. Changes to an object that was made since open() need no steps.
   bool covers(const Object& object) const { return !arrived_.contains(&object); }
@@ -64,6 +73,7 @@ class Undo {
 
   template <typename T>
   T* place(T value) {
+    own_bytes_ += sizeof(T) + 2 * sizeof(Step);
     return new (arena_.allocate(sizeof(T), alignof(T))) T(std::move(value));
   }
   void restore(const Saved& saved);
@@ -71,6 +81,9 @@ class Undo {
   void close();
 
   Store& store_;
+  const Allowance* allowance_ = nullptr;
+  std::size_t own_bytes_ = 0;
+  std::size_t data_bytes_before_ = 0;  // With what `saved_` has taken since, which counts as data.
   std::vector<char> first_block_ = std::vector<char>(16 << 10);
   std::pmr::monotonic_buffer_resource arena_{first_block_.data(), first_block_.size()};
   std::vector<Step> steps_;

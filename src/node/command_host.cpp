@@ -1,5 +1,7 @@
 #include "node/command_host.h"
 
+#include <algorithm>
+
 #include "keyspace/keyspace.h"
 #include "os/log.h"
 #include "os/socket.h"
@@ -16,6 +18,13 @@ bool CommandHost::out_of_memory() {
   constexpr std::size_t kSmallWrite = 1 << 10;
   const std::uint64_t limit = parts_.settings.maxmemory;
   return limit != 0 && keyspace::Keyspace::used_bytes() + kSmallWrite > limit;
+}
+
+// The leeway lets consumers and scripts work off a queue that has filled the shard.
+bool CommandHost::is_far_past_memory_limit() {
+  constexpr std::uint64_t kLeastLeeway = 32 << 20;
+  const std::uint64_t limit = parts_.settings.maxmemory, used = keyspace::Keyspace::used_bytes();
+  return limit != 0 && used > limit && used - limit > std::max(limit / 32, kLeastLeeway);
 }
 
 std::optional<resp::Reason> CommandHost::shortage() { return serving::reason_for(parts_.replica.shortage()); }

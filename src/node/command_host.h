@@ -26,6 +26,7 @@ class CommandHost final : public FamilyHost {
   CommandHost(Parts parts, FamilyParts families) : FamilyHost(std::move(families)), parts_(parts) {}
 
   bool out_of_memory() override;
+  bool is_far_past_memory_limit() override;
   std::optional<resp::Reason> shortage() override;
 
  private:

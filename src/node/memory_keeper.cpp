@@ -35,8 +35,11 @@ MemoryKeeper::MemoryKeeper(Parts parts) : parts_(parts) {
                .held = [this] { return parts_.executor.script_bytes(); },
                .allow =
                    [this](std::size_t bytes) {
+                     // The script's commands need the rest of the room at the same time.
+                     const std::size_t held = std::min(bytes, parts_.executor.script_bytes());
+                     const std::size_t most = std::max(held + (bytes - held) / 3, budget_.least());
                      parts_.executor.options().script_memory =
-                         std::min(bytes, commands::Options().script_memory);
+                         std::min(most, commands::Options().script_memory);
                    }});
   budget_.add({.name = "tracking",
                .held = [this] { return parts_.executor.tracker().table().bytes(); },

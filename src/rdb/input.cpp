@@ -51,7 +51,10 @@ std::string_view Input::string() {
   return form == kCompressed ? decompress() : value.keep(signed_little_endian(1 << (form - kFirstNumber)));
 }
 
-void Input::charge(std::uint64_t bytes) { check_size(charged_ += bytes); }
+void Input::charge(std::uint64_t bytes) {
+  check_size(charged_ += bytes);
+  allowance_.take(bytes);
+}
 
 // In LZF, a byte below 32 is followed by one more literal bytes than that. Any other starts a copy of earlier
 // output: its top three bits, with a further byte if all are set, give the length, and the rest the distance.
@@ -60,6 +63,7 @@ std::string_view Input::decompress() {
   Cursor packed(raw(packed_size));
   require(size <= packed_size * kMaxExpansion);
   check_size(decompressed_ += size);
+  allowance_.take(size);
   char* const out = value.allocate(size);
   std::size_t done = 0;
   while (packed.left() > 0) {

@@ -37,7 +37,8 @@ class Cursor {
 // The body of a payload, on its way into a Value.
 class Input : public Cursor {
  public:
-  Input(std::string_view body, Value& into) : Cursor(body), value(into) {}
+  Input(std::string_view body, Value& into, Allowance allowance = Allowance())
+      : Cursor(body), value(into), allowance_(allowance) {}
 
   std::uint64_t length();
   // A length that counts things of a byte or more, which follow.
@@ -56,6 +57,7 @@ class Input : public Cursor {
  private:
   std::string_view decompress();
 
+  Allowance allowance_;
   std::uint64_t charged_ = 0;
   std::uint64_t decompressed_ = 0;
 };

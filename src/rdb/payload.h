@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "base/allowance.h"
 #include "rdb/value.h"
 
 namespace quorate::rdb {
@@ -41,8 +42,9 @@ std::optional<unsigned> version_of(std::string_view payload);
 // Adds the version and the checksum.
 void seal(std::string& body, unsigned version);
 
-// The payload must have a version, and outlive the result. Throws Malformed or Unsupported.
-Value read_payload(std::string_view payload);
+// The payload must have a version, and outlive the result. Throws Malformed or Unsupported, or
+// Allowance::Exceeded if the value does not fit once it is unpacked.
+Value read_payload(std::string_view payload, Allowance allowance = Allowance());
 // The code of each library in a payload of FUNCTION DUMP, as the strings of a list.
 Value read_libraries(std::string_view payload);
 // These look at the type alone.

@@ -180,9 +180,9 @@ bool holds_expiring_fields(std::string_view payload) {
   return type >= Type::kValkeyHashWithDeadlines && type <= Type::kHashListpackWithDeadlines;
 }
 
-Value read_payload(std::string_view payload) {
+Value read_payload(std::string_view payload, Allowance allowance) {
   Value value;
-  Input in(payload.substr(0, payload.size() - kFooterBytes), value);
+  Input in(payload.substr(0, payload.size() - kFooterBytes), value, allowance);
   const bool valkey = load<std::uint16_t>(payload.end() - kFooterBytes) >= kValkey90;
   value.kind = read_body(in, static_cast<Type>(in.byte()), valkey);
   require(in.left() == 0 && (value.kind == Kind::kStream || !value.strings.empty()));

@@ -30,8 +30,9 @@ class Buffer {
   std::size_t spare() const { return limit_ - end_; }
   char* end() { return end_; }
   void commit(char* new_end) { end_ = new_end; }
-  char* room(std::size_t bytes) {
-    if (spare() < bytes) grow(bytes);
+  // It grows beyond `most` only as far as it must.
+  char* room(std::size_t bytes, std::size_t most = SIZE_MAX) {
+    if (spare() < bytes) grow(bytes, most);
     return end_;
   }
 
@@ -44,6 +45,8 @@ class Buffer {
   void replace(std::size_t offset, std::size_t count, std::string_view bytes);
   void erase_front(std::size_t count) { replace(0, count, {}); }
   void truncate(std::size_t new_size) { end_ = begin_ + new_size; }
+  // The same, and frees the memory of a large part that is cut off.
+  void take_back(std::size_t new_size);
   void clear() { end_ = begin_; }
   void release() { Buffer().swap(*this); }  // Empties it and frees its memory.
 
@@ -54,7 +57,7 @@ class Buffer {
   }
 
  private:
-  void grow(std::size_t bytes);
+  void grow(std::size_t bytes, std::size_t most);
 
   char* begin_ = nullptr;
   char* end_ = nullptr;

@@ -71,12 +71,15 @@ void Writer::verbatim(std::string_view text, std::string_view format) {
   raw("\r\n");
 }
 
+void Writer::overflow() {
+  overflowed_ = true;
+  out_.truncate(start_);
+}
+
 char* Writer::make_room(std::size_t bytes) {
-  if (out_.size() - start_ + bytes > limit_) {
-    overflowed_ = true;
-    out_.truncate(start_);
-  }
-  return out_.room(bytes);
+  if (out_.size() - start_ + bytes > limit_) overflow();
+  // The limit is checked only here, so the buffer must not grow past it.
+  return out_.room(bytes, start_ + std::min(limit_, SIZE_MAX - start_));
 }
 
 void Writer::line(char type, std::string_view text) {

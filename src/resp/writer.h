@@ -40,8 +40,8 @@ class Writer {
   void error(std::string_view text) { line('-', text); }
   void integer(std::int64_t value) { out_.commit(put_number(room(kNumberRoom), ':', value)); }
   void bulk(std::string_view bytes) {
-    if (overflowed_) [[unlikely]]
-      return;
+    if (overflowed_ || bytes.size() > limit_) [[unlikely]]
+      return overflow();
     char* at = put_number(room(kNumberRoom + bytes.size() + 2), '$', static_cast<std::int64_t>(bytes.size()));
     if (!bytes.empty()) std::memcpy(at, bytes.data(), bytes.size());
     out_.commit(put_line_end(at + bytes.size()));
@@ -85,6 +85,8 @@ class Writer {
 
   // Bytes that are already encoded.
   void raw(std::string_view bytes) {
+    if (bytes.size() > limit_) [[unlikely]]
+      return overflow();
     char* at = room(bytes.size() + 1);
     if (!bytes.empty()) std::memcpy(at, bytes.data(), bytes.size());
     out_.commit(at + bytes.size());
@@ -94,6 +96,7 @@ class Writer {
   // which the writer's owner replaces with an error.
   bool overflowed() const { return overflowed_; }
   std::size_t limit() const { return limit_; }
+  void set_limit(std::size_t limit) { limit_ = limit; }
 
  private:
   static constexpr std::size_t kNumberRoom = 24;
@@ -114,6 +117,7 @@ class Writer {
   void header(char type, std::size_t count) {
     out_.commit(put_number(room(kNumberRoom), type, static_cast<std::int64_t>(count)));
   }
+  void overflow();
   char* make_room(std::size_t bytes);
   void line(char type, std::string_view text);
   void insert_header(std::size_t mark, char type, std::size_t count);

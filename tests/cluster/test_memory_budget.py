@@ -9,15 +9,12 @@ TOTAL = 256 << 20
 
 
 @pytest.mark.parametrize("through", ["node", "gateway"])
-def test_clients_whose_sockets_fill_the_memory_are_closed(make_cluster, with_mount, folder, through):
+def test_clients_whose_sockets_fill_the_memory_are_closed(make_cluster, in_container, through):
     """Each client's replies fit its socket, so the server's own buffers stay empty."""
     cluster = make_cluster(shards=1, replicas=0, start=False, client_memory="4gb")
     (node,) = cluster.nodes
     if through == "node":
-        (folder / "groups/memory").mkdir(parents=True)
-        for name in "memory.max", "memory/memory.limit_in_bytes":
-            (folder / "groups" / name).write_text(str(TOTAL))
-        node.wrapper = with_mount(f"--bind {folder}/groups /sys/fs/cgroup")
+        node.wrapper = in_container(TOTAL)
     cluster.start()
     cluster.create(1, 0)
     server = node if through == "node" else cluster.add_gateway(memory=TOTAL >> 20)

@@ -117,9 +117,10 @@ struct Ranks {
 // Copies what the views show into the returned buffer, and points them there, so that they outlive their
 // source.
 template <typename Items, typename View = std::identity>
-std::unique_ptr<char[]> detach(Items& items, View view = {}) {
+std::unique_ptr<char[]> detach(const Call& call, Items& items, View view = {}) {
   std::size_t size = 0;
   for (auto& item : items) size += std::invoke(view, item).size();
+  call.allowance().take(size);
   auto buffer = std::make_unique_for_overwrite<char[]>(size);
   char* end = buffer.get();
   for (auto& item : items) {

@@ -1,4 +1,5 @@
 // Geo: GEOSEARCH and the older GEORADIUS forms.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "commands/collections/geo.h"
@@ -29,9 +30,12 @@ class Search {
 
     thread_local std::vector<geo::Match> matches;
     matches.clear();
+    const absl::Cleanup shrink = [] {
+      if (matches.capacity() > kKeptMatches) matches = std::vector<geo::Match>();
+    };
+    query_.allowance = call_.allowance();
     if (set_) geo::search(*set_, query_, matches);
     destination_ ? store(matches) : reply(matches);
-    if (matches.capacity() > kKeptMatches) matches = std::vector<geo::Match>();
   }
 
  private:
@@ -171,7 +175,9 @@ class Search {
   }
 
   void store(const std::vector<geo::Match>& matches) const {
+    call_.allowance().take(matches.size() * (sizeof(geo::Match) + sizeof(Scored)));
     std::vector<Scored> members;
+    members.reserve(matches.size());
     for (const auto& [name, score, metres] : matches) {
       members.push_back({name, store_distance_ ? metres / query_.shape.metres_per_unit : score});
     }

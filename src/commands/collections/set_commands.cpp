@@ -94,16 +94,23 @@ std::optional<Names> combine(Call& call, Args keys, SetOperation operation, std:
     if (sets.emplace_back(call, key).refused()) return std::nullopt;
   }
   Names names;
+  Allowance& allowance = call.allowance();
+  const auto keep = [&](std::string_view name) {
+    allowance.take_element_of(names);
+    names.push_back(name);
+  };
   if (operation == SetOperation::kUnion) {
     // Only what the largest set lacks needs remembering.
     std::iter_swap(sets.begin(), std::ranges::max_element(sets, {}, &Collection<Set>::size));
     if (!sets[0]) return names;
     names.reserve(sets[0].size());
-    sets[0]->for_each([&](std::string_view name) { names.push_back(name); });
+    sets[0]->for_each(keep);
     absl::flat_hash_set<std::string_view, StringHash> seen;
     const auto add = [&](std::string_view name) {
       call.spend();
-      if (!sets[0]->contains(name) && (sets.size() == 2 || seen.insert(name).second)) names.push_back(name);
+      if (sets[0]->contains(name) || (sets.size() > 2 && !seen.insert(name).second)) return;
+      allowance.take_element_of(seen);
+      keep(name);
     };
     for (const auto& set : std::span(sets).subspan(1)) {
       if (set) set->for_each(add);
@@ -118,7 +125,7 @@ std::optional<Names> combine(Call& call, Args keys, SetOperation operation, std:
     const auto agrees = [&](const auto& other) {
       return (other && other->contains(name)) == wanted_in_others;
     };
-    if (std::all_of(sets.begin() + 1, sets.end(), agrees)) names.push_back(name);
+    if (std::all_of(sets.begin() + 1, sets.end(), agrees)) keep(name);
   };
   std::uint64_t cursor = 0;
   do {
@@ -141,7 +148,7 @@ void store_combined(Call& call) {
   if (!names) return;
   call.reply.integer(names->size());
   if (names->empty()) return static_cast<void>(call.db.erase(call[1]));
-  const auto copies = detach(*names);
+  const auto copies = detach(call, *names);
   Set& set = call.db.create<Set>(call[1]);
   for (const std::string_view name : *names) {
     call.spend();
@@ -181,7 +188,7 @@ constexpr Command kSetCommands[] = {
     {"smembers", 2, kRead, kSetGroup, kOneKey, smembers, "key", "Returns all members."},
     {"sscan", -3, kRead, kSetGroup, kOneKey, scan_members<Set>, "key cursor [MATCH pattern] [COUNT count]",
      "Returns the members a few at a time."},
-    {"smove", 4, kWrite | kFast, kSetGroup, kTwoKeys, smove, "source destination member",
+    {"smove", 4, kWrite | kMayGrow | kFast, kSetGroup, kTwoKeys, smove, "source destination member",
      "Moves a member from one set to another."},
     {"spop", -2, kWrite | kFast | kUndoable, kSetGroup, kOneKey, spop, "key [count]",
      "Takes random members."},

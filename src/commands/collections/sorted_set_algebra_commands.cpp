@@ -105,6 +105,9 @@ struct Combination {
   std::vector<Scored> unite(const Call& call) const {
     std::vector<Scored> members;
     absl::flat_hash_map<std::string_view, std::size_t, StringHash> places;
+    // Either container may be twice as large as it needs to be.
+    constexpr std::size_t kBytesPerMember = 2 * (sizeof(Scored) + sizeof(decltype(places)::value_type));
+    call.allowance().require(inputs.back().size() * kBytesPerMember);
     places.reserve(inputs.back().size());
     members.reserve(inputs.back().size());
     for (const Input& input : inputs) {
@@ -112,7 +115,7 @@ struct Combination {
         call.spend();
         score = or_zero(score * input.weight);
         const auto [place, added] = places.try_emplace(name, members.size());
-        if (added) return members.push_back({name, score});
+        if (added) return call.allowance().take(kBytesPerMember), members.push_back({name, score});
         members[place->second].score = merged(members[place->second].score, score);
       };
       input.for_each(add, [] { return false; });
@@ -131,6 +134,7 @@ struct Combination {
         if (found.has_value() != (operation == SetOperation::kIntersection)) return;
         if (found) score = merged(score, *found * other.weight);
       }
+      call.allowance().take_element_of(members);
       members.push_back({name, score});
     };
     inputs[0].for_each(test, [&] { return members.size() >= limit; });

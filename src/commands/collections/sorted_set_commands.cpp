@@ -222,7 +222,7 @@ void add_members(Call& call, std::span<const Scored> members, const AddOptions& 
 void store_members(Call& call, std::string_view key, std::vector<Scored> members) {
   call.reply.integer(members.size());
   if (members.empty()) return static_cast<void>(call.db.erase(key));
-  const auto names = detach(members, &Scored::name);
+  const auto names = detach(call, members, &Scored::name);
   auto& set = call.db.create<SortedSet>(key);
   for (const auto& [name, score] : members) {
     call.spend();

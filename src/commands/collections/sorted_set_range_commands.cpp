@@ -138,7 +138,9 @@ void run_query(Call& call, RangeQuery query) {
   const Ranks ranks = query.narrowed(range->in(set), set.size());
 
   if (query.store) {
+    call.allowance().take(ranks.count * sizeof(Scored));
     std::vector<Scored> members;
+    members.reserve(ranks.count);
     if (set)
       visit_ranks(*set, ranks, false, [&](auto name, double score) { members.push_back({name, score}); });
     return store_members(call, call[1], std::move(members));

@@ -217,11 +217,11 @@ constexpr Command kStreamPendingCommands[] = {
      "Acknowledges pending entries."},
     {"xpending", -3, kRead, kStreamPendingGroup, kOneKey, xpending,
      "key group [[IDLE milliseconds] start end count [consumer]]", "Describes a group's pending entries."},
-    {"xclaim", -6, kWrite | kFast | kUndoable, kStreamPendingGroup, kOneKey, xclaim,
+    {"xclaim", -6, kWrite | kMayGrow | kFast | kUndoable, kStreamPendingGroup, kOneKey, xclaim,
      "key group consumer min-idle-time id [id ...] [IDLE milliseconds] [TIME unix-milliseconds] "
      "[RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]",
      "Hands pending entries to another consumer."},
-    {"xautoclaim", -6, kWrite | kFast | kUndoable, kStreamPendingGroup, kOneKey, xautoclaim,
+    {"xautoclaim", -6, kWrite | kMayGrow | kFast | kUndoable, kStreamPendingGroup, kOneKey, xautoclaim,
      "key group consumer min-idle-time start [COUNT count] [JUSTID]",
      "Finds and claims idle pending entries."},
 };

@@ -224,7 +224,7 @@ constexpr Command kStreamReadCommands[] = {
      "Returns the entries after given ids, and can wait for some."},
     {"xreadgroup",
      -7,
-     kWrite | kBlocking | kUndoable | kReturnsPairs,
+     kWrite | kMayGrow | kBlocking | kUndoable | kReturnsPairs,
      Group::kStream,
      {.find = find_streams},
      xread,

@@ -145,13 +145,13 @@ constexpr std::string_view kSecondsUsage =
 constexpr std::string_view kMillisUsage = "key ms [NX | XX | GT | LT] FIELDS numfields field [field ...]";
 
 constexpr Command kHashExpiryCommands[] = {
-    {"hexpire", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kSeconds>, kSecondsUsage,
+    {"hexpire", -6, kChanges | kMayGrow, kHashExpiryGroup, kOneKey, hexpire<kSeconds>, kSecondsUsage,
      "Makes fields expire after some seconds."},
-    {"hpexpire", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kMillis>, kMillisUsage,
+    {"hpexpire", -6, kChanges | kMayGrow, kHashExpiryGroup, kOneKey, hexpire<kMillis>, kMillisUsage,
      "Makes fields expire after some milliseconds."},
-    {"hexpireat", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kUnixSeconds>, kSecondsUsage,
+    {"hexpireat", -6, kChanges | kMayGrow, kHashExpiryGroup, kOneKey, hexpire<kUnixSeconds>, kSecondsUsage,
      "Makes fields expire at a Unix time in seconds."},
-    {"hpexpireat", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kUnixMillis>, kMillisUsage,
+    {"hpexpireat", -6, kChanges | kMayGrow, kHashExpiryGroup, kOneKey, hexpire<kUnixMillis>, kMillisUsage,
      "Makes fields expire at a Unix time in milliseconds."},
     {"httl", -5, kReads, kHashExpiryGroup, kOneKey, httl<kSeconds>, kFieldsUsage,
      "Returns the seconds that fields have left."},
@@ -165,7 +165,7 @@ constexpr Command kHashExpiryCommands[] = {
      "Removes fields' deadlines."},
     {"hgetdel", -5, kChanges | kUndoable, kHashExpiryGroup, kOneKey, hgetdel, kFieldsUsage,
      "Returns fields and deletes them."},
-    {"hgetex", -5, kChanges | kUndoable, kHashExpiryGroup, kOneKey, hgetex,
+    {"hgetex", -5, kChanges | kMayGrow | kUndoable, kHashExpiryGroup, kOneKey, hgetex,
      "key [EX seconds | PX ms | EXAT seconds | PXAT ms | PERSIST] FIELDS numfields field [field ...]",
      "Returns fields and changes their expiry."},
     {"hsetex", -6, kChanges | kGrows, kHashExpiryGroup, kOneKey, hsetex,

@@ -111,7 +111,9 @@ void move(Call& call) {
 
 void dump(Call& call) {
   const Item* item = call.db.find(call[1]);
-  item == nullptr ? call.reply.null() : call.reply.bulk(keyspace::dump(*item));
+  item == nullptr
+      ? call.reply.null()
+      : call.reply.bulk(keyspace::dump(*item, Allowance(call.executor.options().room_for_request)));
 }
 
 void rdbdump(Call& call) try {
@@ -124,7 +126,7 @@ void rdbdump(Call& call) try {
     dialect.listpacks = call.is(3, "old") ? rdb::Listpacks::kOld : rdb::Listpacks::kNew;
   }
   if (call.db.find(call[1]) == nullptr) return call.reply.null();
-  call.reply.bulk(rdb::write_payload(keyspace::export_value(call.db, call[1]), dialect));
+  call.reply.bulk(rdb::write_payload(keyspace::export_value(call.db, call[1], call.allowance()), dialect));
 } catch (const rdb::Unsupported& error) {
   call.fail(std::string("ERR The value ") + error.what());
 }
@@ -158,7 +160,7 @@ bool restore_payload(Call& call, std::string_view payload) try {
   if (keyspace::is_dump(payload)) {
     if (!keyspace::restore(call.db, call[1], payload)) throw rdb::Malformed();
   } else if (rdb::version_of(payload)) {
-    keyspace::import_value(call.db, call[1], rdb::read_payload(payload));
+    keyspace::import_value(call.db, call[1], rdb::read_payload(payload, call.allowance()));
   } else {
     return call.fail("ERR DUMP payload version or checksum are wrong"), false;
   }
@@ -299,14 +301,14 @@ constexpr Command kKeyCommands[] = {
      "Counts the keys that exist."},
     {"touch", -2, kRead | kFast, kKeyGroup, kAllKeys, exists, "key [key ...]", "The same as EXISTS."},
     {"type", 2, kRead | kFast, kKeyGroup, kOneKey, type, "key", "Returns the type of a key's value."},
-    {"expire", -3, kWrite | kFast, kKeyGroup, kOneKey, expire<kSeconds>, "key seconds [NX | XX | GT | LT]",
-     "Makes a key expire after some seconds."},
-    {"pexpire", -3, kWrite | kFast, kKeyGroup, kOneKey, expire<kMillis>, "key ms [NX | XX | GT | LT]",
-     "Makes a key expire after some milliseconds."},
-    {"expireat", -3, kWrite | kFast, kKeyGroup, kOneKey, expire<kUnixSeconds>,
+    {"expire", -3, kWrite | kMayGrow | kFast, kKeyGroup, kOneKey, expire<kSeconds>,
+     "key seconds [NX | XX | GT | LT]", "Makes a key expire after some seconds."},
+    {"pexpire", -3, kWrite | kMayGrow | kFast, kKeyGroup, kOneKey, expire<kMillis>,
+     "key ms [NX | XX | GT | LT]", "Makes a key expire after some milliseconds."},
+    {"expireat", -3, kWrite | kMayGrow | kFast, kKeyGroup, kOneKey, expire<kUnixSeconds>,
      "key seconds [NX | XX | GT | LT]", "Makes a key expire at a Unix time in seconds."},
-    {"pexpireat", -3, kWrite | kFast, kKeyGroup, kOneKey, expire<kUnixMillis>, "key ms [NX | XX | GT | LT]",
-     "Makes a key expire at a Unix time in milliseconds."},
+    {"pexpireat", -3, kWrite | kMayGrow | kFast, kKeyGroup, kOneKey, expire<kUnixMillis>,
+     "key ms [NX | XX | GT | LT]", "Makes a key expire at a Unix time in milliseconds."},
     {"ttl", 2, kRead | kFast, kKeyGroup, kOneKey, ttl<kSeconds>, "key",
      "Returns the seconds that a key has left."},
     {"pttl", 2, kRead | kFast, kKeyGroup, kOneKey, ttl<kMillis>, "key",
@@ -316,9 +318,9 @@ constexpr Command kKeyCommands[] = {
     {"pexpiretime", 2, kRead | kFast, kKeyGroup, kOneKey, ttl<kUnixMillis>, "key",
      "Returns a key's deadline in Unix milliseconds."},
     {"persist", 2, kWrite | kFast, kKeyGroup, kOneKey, persist, "key", "Removes a key's deadline."},
-    {"rename", 3, kWrite | kMovesData, kKeyGroup, kTwoKeys, rename, "key newkey",
+    {"rename", 3, kWrite | kMayGrow | kMovesData, kKeyGroup, kTwoKeys, rename, "key newkey",
      "Renames a key, replacing any other."},
-    {"renamenx", 3, kWrite | kFast | kMovesData, kKeyGroup, kTwoKeys, renamenx, "key newkey",
+    {"renamenx", 3, kWrite | kMayGrow | kFast | kMovesData, kKeyGroup, kTwoKeys, renamenx, "key newkey",
      "Renames a key if the new name is free."},
     {"copy", -3, kWrite | kGrows, kKeyGroup, kTwoKeys, copy, "source destination [DB 0] [REPLACE]",
      "Copies a key."},

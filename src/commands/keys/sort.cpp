@@ -102,15 +102,22 @@ std::optional<std::string_view> follow(const Call& call, std::string_view patter
 }
 
 // Returns false if the item has another type.
-bool gather(const Item& item, std::vector<Element>& elements) {
+bool gather(const Call& call, const Item& item, std::vector<Element>& elements) {
+  const auto reserve = [&](std::size_t count) {
+    call.allowance().take(count * sizeof(Element));
+    elements.reserve(count);
+  };
   if (const auto* list = item.as<keyspace::List>()) {
+    reserve(list->size());
     for (auto at = list->elements().at(0); elements.size() < list->size();
          at.step_towards(keyspace::End::kBack)) {
       elements.push_back({*at});
     }
   } else if (const auto* set = item.as<keyspace::Set>()) {
+    reserve(set->size());
     set->for_each([&](std::string_view name) { elements.push_back({name}); });
   } else if (const auto* sorted_set = item.as<keyspace::SortedSet>()) {
+    reserve(sorted_set->size());
     for (auto at = sorted_set->at(0); at; at.next()) elements.push_back({at.name()});
   }
   return !elements.empty();
@@ -137,8 +144,10 @@ void store(Call& call, std::span<const Element> elements, const SortOptions& opt
   std::size_t bytes = 0;
   for (const Element& element : elements) {
     for (const std::string_view pattern : options.gets) {
-      bytes +=
-          sizeof(std::string) + values.emplace_back(follow(call, pattern, element.text).value_or("")).size();
+      const std::string_view value = follow(call, pattern, element.text).value_or("");
+      call.allowance().take_element_of(values);
+      call.allowance().take(value.size());
+      bytes += sizeof(std::string) + values.emplace_back(value).size();
       if (bytes > kMaxStoredBytes) return call.fail("ERR the result of SORT is over 1 GB");
     }
   }
@@ -156,7 +165,7 @@ void sort(Call& call) {
   if (!options) return;
   std::vector<Element> elements;
   const Item* item = call.db.find(call[1]);
-  if (item != nullptr && !gather(*item, elements)) return call.fail(kWrongType);
+  if (item != nullptr && !gather(call, *item, elements)) return call.fail(kWrongType);
   // A set has no order of its own to keep.
   if (options->unsorted && item != nullptr && item->type() == Type::kSet)
     std::ranges::sort(elements, call.less(), &Element::text);

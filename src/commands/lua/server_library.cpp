@@ -93,9 +93,13 @@ int call_command(lua_State* lua) {
   Context& context = context_of(lua);
   Sandbox::of(lua).check_running(lua);
   context.reply.clear();
-  resp::Writer reply(context.reply, context.protocol, context.call->executor.options().script_memory);
+  const Options& options = context.call->executor.options();
+  resp::Writer reply(context.reply, context.protocol,
+                     std::min(options.script_memory, options.room_for_request));
   const std::string_view error = collect_arguments(lua, context);
   error.empty() ? dispatch(lua, context, reply) : reply.error(error);
+  if (reply.overflowed() && reply.limit() < options.script_memory)
+    context.call->executor.parts().stop_for_size();
   if (context.call->executor.parts().current.stopped) Sandbox::of(lua).halt();
   Sandbox::of(lua).check_running(lua);
   if (reply.overflowed()) Sandbox::of(lua).check_room(lua, SIZE_MAX);

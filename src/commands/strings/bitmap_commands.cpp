@@ -63,7 +63,7 @@ void setbit(Call& call) {
   if (!bit) return;
   StringKey key(call, 1);
   if (key.refuse_other_type()) return;
-  key.require_room_through(*offset / 8);
+  key.require_room_through(*offset / 8 + 1);
   call.reply.integer(BitField{*offset}.read(key.value()) != 0);
   BitField{*offset}.write(key, *bit);
 }
@@ -163,9 +163,12 @@ void bitop(Call& call) {
     if (key.refuse_other_type()) return;
     operands.push_back(key.value());
   }
-  std::string result(std::ranges::max(operands, {}, &std::string_view::size).size(),
-                     both || invert ? '\xff' : '\0');
+  constexpr std::size_t kBytesPerStep = 64;
+  const std::size_t size = std::ranges::max(operands, {}, &std::string_view::size).size();
+  call.require_room(size);
+  std::string result(size, both || invert ? '\xff' : '\0');
   for (const std::string_view operand : operands) {
+    call.spend(size / kBytesPerStep);
     both     ? combine_into(result, operand, std::bit_and())
     : either ? combine_into(result, operand, std::bit_or())
              : combine_into(result, operand, std::bit_xor());
@@ -257,7 +260,8 @@ void bitfield(Call& call) {
   StringKey key(call, 1);
   if (key.refuse_other_type()) return;
   for (const FieldOperation& operation : operations) {
-    if (operation.kind != kGet) key.require_room_through(operation.field.offset / 8);
+    if (operation.kind != kGet)
+      key.require_room_through((operation.field.offset + operation.field.width + 7) / 8);
   }
   call.reply.array(operations.size());
   for (const FieldOperation& operation : operations) operation.run(call, key);

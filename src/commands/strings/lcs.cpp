@@ -88,6 +88,7 @@ void lcs(Call& call) {
     return call.fail("ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len");
   }
 
+  call.allowance().take(texts[1].size() * (2 * sizeof(std::uint32_t) + texts[0].size() / 8));
   std::vector<Match> matches = find_matches(texts[0], texts[1]);
   std::string common;
   for (auto match = matches.rbegin(); match != matches.rend(); ++match)

@@ -167,7 +167,7 @@ void write_range(Call& call, StringKey& key, std::size_t offset, std::string_vie
   if (offset + bytes.size() > keyspace::kMaxStringSize) {
     return call.fail("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
   }
-  key.require_room_through(offset);
+  key.require_room_through(offset + bytes.size());
   key.write(offset, bytes);
   call.reply.integer(std::ssize(key.value()));
 }
@@ -221,7 +221,7 @@ constexpr Command kStringCommands[] = {
      "Stores a string and returns the old one."},
     {"getdel", 2, kWrite | kFast | kReturnsValue, kStringGroup, kOneKey, getdel, "key",
      "Returns a string and deletes it."},
-    {"getex", -2, kWrite | kFast | kReturnsValue, kStringGroup, kOneKey, getex,
+    {"getex", -2, kWrite | kMayGrow | kFast | kReturnsValue, kStringGroup, kOneKey, getex,
      "key [EX seconds | PX ms | EXAT seconds | PXAT ms | PERSIST]",
      "Returns a string and changes its expiry."},
     {"delifeq", 3, kWrite | kFast, kStringGroup, kOneKey, delifeq, "key value",

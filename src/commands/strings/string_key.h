@@ -1,6 +1,7 @@
 // A key that a command expects to be a string.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "commands/call.h"
@@ -30,9 +31,14 @@ class StringKey {
   }
   void reply_value() const { exists() ? call_.reply.bulk(value()) : call_.reply.null(); }
   void write(std::size_t offset, std::string_view bytes) { write_string(call_.db, handle_, offset, bytes); }
-  // Call it before the command's first change.
-  void require_room_through(std::size_t offset) const {
-    call_.require_room(offset - std::min(offset, value().size()));
+  // Call it before the command's first change. `end` is where the bytes that it writes will end.
+  void require_room_through(std::size_t end) const {
+    if (end <= value().size()) return;
+    // A string that outgrows its block is held twice while it moves. The new block and the effect may take
+    // all of the node's room, which is four times that of a request.
+    const bool moves = exists() && end > keyspace::string_capacity(*handle_.item);
+    const std::size_t added = end - value().size();
+    call_.require_room(std::max(added, moves ? (end + added) / 4 : 0));
   }
   void splice(std::size_t offset, std::size_t count, std::string_view bytes) {
     splice_string(call_.db, handle_, offset, count, bytes);

@@ -11,6 +11,7 @@ void search(const SortedSet& set, const Query& query, std::vector<Match>& matche
 
 void search_cover(const SortedSet& set, const Query& query, std::vector<Match>& matches) {
   matches.clear();
+  Allowance allowance = query.allowance;
   const std::size_t enough = query.any ? query.count : SIZE_MAX;
   for (const Cell cell : query.shape.cover()) {
     const unsigned finer_bits = 2 * (kGridBits - cell.bits);
@@ -18,6 +19,7 @@ void search_cover(const SortedSet& set, const Query& query, std::vector<Match>& 
     for (auto member = set.first_from(static_cast<double>(cell.hash() << finer_bits));
          member && member.score() < end && matches.size() < enough; member.next()) {
       if (const auto metres = query.shape.measure(point_of(member.score()))) {
+        allowance.take_element_of(matches);
         matches.push_back({member.name(), member.score(), *metres});
       }
     }

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/allowance.h"
 #include "keyspace/geo/shape.h"
 #include "keyspace/sorted_set/sorted_set.h"
 
@@ -24,6 +25,7 @@ struct Query {
   std::size_t count = 0;  // Zero for no limit.
   bool any = false;       // Stop at the first `count` found, and order only those.
   bool wants_distances = true;
+  Allowance allowance{};  // For the matches. A search that finds more throws.
 };
 
 // Replaces the contents of `matches`.

@@ -123,9 +123,13 @@ void SortedSet::build_order() const {
   large()->unread_changes = 0;
 }
 
+void SortedSet::drop_order() {
+  if (large() && size() <= kMaxUnordered) large()->order.clear();
+}
+
 // Null if no order is being kept.
 ScoreTree* SortedSet::order_to_update() {
-  if (++large()->unread_changes > size() && size() <= kMaxUnordered) large()->order.clear();
+  if (++large()->unread_changes > size()) drop_order();
   return large()->order.built() ? &large()->order : nullptr;
 }
 

@@ -84,6 +84,8 @@ class SortedSet final : public Object {
   void put(const Lookup& lookup, double score, Recorder out);
   bool erase(std::string_view name, Recorder out);
   void erase_ranks(std::size_t first, std::size_t count, Recorder out);
+  // Frees the order, if the set is small enough to build it again when it is next read.
+  void drop_order();
 
   Iterator at(std::size_t rank) const {
     return large() ? Iterator(order().at(rank)) : Iterator(packed(), rank);

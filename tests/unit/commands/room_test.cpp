@@ -39,7 +39,26 @@ TEST_F(LittleRoom, NoValueIsLostWithItsReply) {
   EXPECT_THAT(run("get string"), ::testing::HasSubstr("exceeds 50000 bytes"));
   EXPECT_THAT(client().run("spop set"), ::testing::HasSubstr("nothing was changed"));
   EXPECT_FALSE(last_wrote);
+  EXPECT_THAT(client().run("getdel string"), ::testing::HasSubstr("nothing was changed"));
+  executor.options().room_for_request = SIZE_MAX;
   EXPECT_TRUE(client().run("getdel string").find(large) != std::string::npos);
+}
+
+TEST_F(LittleRoom, ARepeatGetsItsStoredReply) {
+  run_args({"set", "{a}string", std::string(200'000, 'x')});
+  const std::string reply = run("once {a}token 1000 getdel {a}string");
+  executor.options().room_for_request = 50'000;
+  EXPECT_TRUE(client().run("once {a}token 1000 getdel {a}string") == reply);
+}
+
+TEST_F(LittleRoom, ABitopOfManyOperandsIsStoppedInTime) {
+  run("setrange {a}bits 1000000 x");
+  executor.options().request_time = 7s;
+  clock_step = 1s;
+  std::vector<std::string> request = {"bitop", "or", "{a}out"};
+  request.resize(100, "{a}bits");
+  EXPECT_THAT(run_args(request), ::testing::HasSubstr("stopped after 7000 ms"));
+  EXPECT_EQ(run("exists {a}out"), "0");
 }
 
 }  // namespace
