@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "commands/lua/interning.h"
 #include "commands/lua/libraries.h"
 
 namespace quorate::commands::lua {
@@ -30,6 +31,7 @@ Sandbox::Sandbox(Host& host, std::size_t memory_limit)
     : host_(host), memory_limit_(memory_limit), lua_(lua_newstate(allocate, this)) {
   QUORATE_CHECK(lua_ != nullptr);
   lua_atpanic(lua_, on_unhandled_error);
+  check_interning(lua_);
   // Lua makes these strings for a coroutine while it has no error handler. They take no memory if they exist.
   for (const char* error :
        {"cannot resume non-suspended coroutine", "C stack overflow", "error in error handling"}) {

@@ -1,6 +1,9 @@
 // Chooses from Lua's own libraries, and guards the functions that could run for long, overflow or get around
 // a read-only table.
 #include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <cstdlib>
 
 #include "commands/lua/libraries.h"
 
@@ -24,6 +27,21 @@ int guard_insert(lua_State* lua) {
   }
   return guard_modification(lua);
 }
+
+// Redis draws from the generator of lrand48, and scripts rely on the numbers that follow a seed.
+int draw_random(lua_State* lua) {
+  const double fraction = static_cast<double>(::lrand48() % INT32_MAX) / INT32_MAX;
+  const int count = lua_gettop(lua);
+  if (count == 0) return lua_pushnumber(lua, fraction), 1;
+  if (count > 2) return luaL_error(lua, "wrong number of arguments");
+  const double low = count == 2 ? luaL_checkint(lua, 1) : 1;
+  const double high = luaL_checkint(lua, count);
+  luaL_argcheck(lua, low <= high, count, "interval is empty");
+  lua_pushnumber(lua, low + std::floor(fraction * (high - low + 1)));
+  return 1;
+}
+
+int seed_random(lua_State* lua) { return ::srand48(luaL_checkint(lua, 1)), 0; }
 
 int guard_table_walk(lua_State* lua) {
   Sandbox::of(lua).spend(lua, lua_objlen(lua, 1));
@@ -154,6 +172,8 @@ struct Guard {
 };
 
 constexpr Guard kGuards[] = {
+    {"math", "random", draw_random},
+    {"math", "randomseed", seed_random},
     {"_G", "rawset", guard_modification},
     {"_G", "setmetatable", guard_modification},
     {"_G", "getmetatable", guard_getmetatable},

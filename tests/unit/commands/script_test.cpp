@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <ctime>
+
 #include "base/entry.h"
 #include "commands/keys/digest.h"
 #include "unit/commands/fixture.h"
@@ -94,6 +96,35 @@ TEST_F(ScriptTest, NoErrorThatClientsRetryFollowsAWrite) {
   EXPECT_EQ(eval("redis.call('del', KEYS[1]) return redis.call('incr', KEYS[1])"), "1");
   EXPECT_THAT(eval("local e = redis.pcall('incr', KEYS[1]) redis.call('del', KEYS[1]) return e"),
               StartsWith("-ERR "));
+}
+
+TEST_F(ScriptTest, ASeedGivesTheNumbersThatRedisGives) {
+  EXPECT_EQ(eval("math.randomseed(42) return {math.random(100), math.random(1, 100), math.ceil(math.random() "
+                 "* 100)}"),
+            "[75, 35, 12]");
+  EXPECT_THAT(eval("return math.random(0)"), HasSubstr("interval is empty"));
+}
+
+// The fixture's clock stands still, so this reads the processor's.
+TEST_F(ScriptTest, LongStringsThatDifferLittleTakeNoLongerThanOthers) {
+  const auto time_of = [&](std::string_view record) {
+    const std::clock_t start = std::clock();
+    EXPECT_EQ(eval(fmt::format("local t, pad = {{}}, ('x'):rep(256) local function record(i) return {} end "
+                               "for i = 10001, 30000 do t[record(i)] = i end "
+                               "for i = 10001, 30000 do assert(t[record(i)] == i) end return 1",
+                               record)),
+              "1");
+    return std::clock() - start;
+  };
+  // Lua's own hash reads every 17th byte of these, from the last one backward.
+  EXPECT_LT(time_of("pad .. pad .. i .. 'x'"), 20 * time_of("(i .. ''):rep(103)"));
+}
+
+TEST_F(ScriptTest, ALongStringThatIsMadeAgainOutlivesTheCollector) {
+  EXPECT_EQ(eval("local kept, pad = {}, ('x'):rep(40) for i = 1, 200000 do local n = i % 997 "
+                 "local old = kept[i % 50] if old then assert(old[1]:sub(41) + 0 == old[2]) end "
+                 "kept[i % 50] = {pad .. n, n} end return 1"),
+            "1");
 }
 
 TEST_F(ScriptTest, ReadOnlyFormsRefuseWrites) {
