@@ -99,6 +99,12 @@ class Process:
         """Resident anonymous memory, in bytes."""
         return int(re.findall(r"RssAnon:\s*(\d+)", Path(f"/proc/{self.pid}/status").read_text())[0]) * 1024
 
+    def peak(self) -> int:
+        """The most bytes that have been resident since the last call, without the program's own file."""
+        status = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{self.pid}/status").read_text()))
+        Path(f"/proc/{self.pid}/clear_refs").write_text("5")
+        return (int(status["VmHWM"]) - int(status["RssFile"])) << 10
+
     def log(self) -> str:
         return self.log_path.read_text(errors="replace")
 

@@ -4,14 +4,13 @@
 
 #include "commands/arguments.h"
 #include "messaging/frames.h"
+#include "messaging/post.h"
 
 namespace quorate::commands {
 namespace {
 
 constexpr std::string_view kSubscribeWords[] = {"subscribe", "psubscribe", "ssubscribe"};
 constexpr std::string_view kUnsubscribeWords[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
-
-std::size_t bytes_for(std::string_view name) { return 2 * name.size() + 128; }
 
 void confirm(const Session& session, ChannelKind kind, std::string_view word,
              std::optional<std::string_view> name, resp::Writer& reply) {
@@ -31,6 +30,13 @@ std::vector<std::string> names_of(const Session& session, ChannelKind kind) {
 
 }  // namespace
 
+// In each of its lanes, a classic name is also kept twice by the listener and twice by the hub, which this
+// node may be, and travels between the two.
+std::size_t Channels::bytes_for(ChannelKind kind, std::string_view name) {
+  const std::size_t lanes = kind == kChannelPattern ? messaging::kLanes : kind == kPlainChannel ? 1 : 0;
+  return 2 * name.size() + 256 + lanes * (5 * name.size() + 448);
+}
+
 void Channels::subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
   if (!session.subscriptions)
     session.subscriptions = std::make_unique<Subscriptions>(Subscriptions{.since = host_.clock()});
@@ -38,7 +44,7 @@ void Channels::subscribe(Session& session, ChannelKind kind, std::string_view na
   if (subscribers.insert(&session).second) {
     announce(kind, name, subscribers.size());
     session.subscriptions->names[kind].emplace(name);
-    session.subscriptions->bytes += bytes_for(name);
+    session.subscriptions->bytes += bytes_for(kind, name);
   }
   confirm(session, kind, kSubscribeWords[kind], name, reply);
 }
@@ -53,7 +59,7 @@ void Channels::remove(Session& session, ChannelKind kind, std::string_view name)
   announce(kind, name, found->second.size());
   if (found->second.empty()) subscribers_[kind].erase(found);
   session.subscriptions->names[kind].erase(name);
-  session.subscriptions->bytes -= bytes_for(name);
+  session.subscriptions->bytes -= bytes_for(kind, name);
   if (session.subscriptions->bytes == 0) session.subscriptions.reset();
 }
 

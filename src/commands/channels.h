@@ -31,6 +31,9 @@ class Channels {
 
   Channels(Outlet& outlet, Host& host) : outlet_(outlet), host_(host) {}
 
+  // About how much memory one subscription takes at a node.
+  static std::size_t bytes_for(ChannelKind kind, std::string_view name);
+
   // These write the confirmations that the client expects.
   void subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply);
   void unsubscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply);

@@ -51,7 +51,8 @@ struct Options {
   Duration request_time = 7s;              // The same for commands and transactions outside scripts.
   // What the memory that is left allows one request to add, or to read. A larger one changes nothing.
   std::size_t room_for_request = SIZE_MAX;
-  std::size_t script_memory = 128 << 20;  // Of the Lua interpreter.
+  std::size_t script_memory = 128 << 20;          // Of the Lua interpreter.
+  std::size_t max_subscription_bytes = SIZE_MAX;  // Of one connection.
   std::uint64_t seed = 1;
 };
 

@@ -6,7 +6,6 @@ namespace quorate::commands {
 namespace {
 
 constexpr std::string_view kOnlyForGateways = "ERR This connection is not a gateway's link";
-constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
 
@@ -26,10 +25,13 @@ void resume(Call& call, Epoch from) {
 
 template <ChannelKind kKind>
 void subscribe(Call& call) {
+  const Subscriptions* const held = call.session.subscriptions.get();
+  std::size_t bytes = held != nullptr ? held->bytes : 0;
   for (const std::string_view name : call.args.subspan(1)) {
     if (kKind == kChannelPattern && is_costly_glob(name)) return call.fail(kCostlyGlob);
+    if (held == nullptr || !held->names[kKind].contains(name)) bytes += Channels::bytes_for(kKind, name);
   }
-  if (call.session.subscriptions && call.session.subscriptions->bytes > kMaxSubscriptionBytes) {
+  if (bytes > call.executor.options().max_subscription_bytes) {
     return call.fail("ERR too many subscriptions on this connection");
   }
   if (kKind == kShardChannel && call.session.resumes_from && call.size() == 2)

@@ -53,6 +53,7 @@ MemoryKeeper::MemoryKeeper(Parts parts) : parts_(parts) {
 
 void MemoryKeeper::follow_settings() {
   automatic_ = parts_.settings.automatic.contains("maxmemory");
+  parts_.executor.options().max_subscription_bytes = parts_.settings.client_memory;
   budget_.set_total(total_for(parts_.settings));
   if (!automatic_) budget_.bound_room(Budget::kUnlimited);
 }

@@ -1,7 +1,6 @@
 """No command takes a node past its container. The memory is measured from outside, by the kernel."""
 
-import re
-from pathlib import Path
+import contextlib
 
 import pytest
 from harness import Error, wait_until
@@ -80,13 +79,6 @@ def node(make_cluster, in_container):
     return node
 
 
-def peak(node):
-    """The most memory that the node has held since the last call, without the program's own file."""
-    status = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{node.pid}/status").read_text()))
-    Path(f"/proc/{node.pid}/clear_refs").write_text("5")
-    return (int(status["VmHWM"]) - int(status["RssFile"])) << 10
-
-
 def send_and_drain(node, *requests):
     """Parsing a reply of a million elements would take most of the test's time."""
     with node.connect(120) as client:
@@ -138,7 +130,7 @@ def test_no_command_on_a_large_key_passes_the_container(node, kind, width):
             "alone": [request],
         }.items():
             send_and_drain(node, *requests)
-            if (most := peak(node)) > TOTAL:
+            if (most := node.peak()) > TOTAL:
                 over[f"{line.strip()}, {form}"] = most >> 20
     assert not over
 
@@ -157,7 +149,7 @@ def test_a_compressed_payload_is_not_unpacked_past_the_container(node):
     for byte in body:
         crc = table[crc & 255 ^ byte] ^ crc >> 8
     assert node.call("RESTORE", "k", 0, body + crc.to_bytes(8, "little")).startswith("OOM")
-    assert peak(node) <= TOTAL
+    assert node.peak() <= TOTAL
 
 
 @pytest.mark.parametrize("way", ["script", "consumers", "messages"])
@@ -176,8 +168,21 @@ def test_requests_that_run_at_maxmemory_stop_within_the_container(node, way):
         client.pipeline(("SETRANGE", n, 100_000, "x") for n in range(DATA // 100_000))
         for n in range(1000):
             reply = client.call(*request(n))
-            assert peak(node) <= TOTAL
+            assert node.peak() <= TOTAL
             if isinstance(reply, Error):
                 break
         assert reply.startswith("OOM")
     assert node.call("DEL", "{a}k") == 1
+
+
+@pytest.mark.parametrize("at_once", [500, 100_000])
+def test_patterns_stop_within_the_container(node, at_once):
+    patterns = [f"trip:{n}:*" for n in range(100_000)]
+    with contextlib.suppress(ConnectionError):
+        send_and_drain(
+            node,
+            *(("PSUBSCRIBE", *patterns[n : n + at_once]) for n in range(0, len(patterns), at_once)),
+            ("RESET",),
+        )
+    assert node.peak() <= TOTAL
+    wait_until(lambda: node.call("SET", "key", 1) == "OK", "a write")

@@ -44,7 +44,8 @@ class Clients {
   bool has_room_for_records() const { return parts_.forwarder.record_bytes() < options_.memory / 4; }
   void go_on(Client& client);  // Its wait is over.
   void look_again(Client& client);
-  void count(Client& client, std::size_t unread = 0);
+  // `unfinished` is how much has come of a request that is not yet whole.
+  void count(Client& client, std::size_t unread = 0, std::size_t unfinished = 0);
   // For one whose login was accepted. If it is on trial and cannot be admitted, it is closed after its next
   // reply.
   bool claim_share(Client& client, const Login& login);

@@ -28,6 +28,10 @@ bool is_http(Args args) { return commands::is_word(args[0], "post") || commands:
 
 Clients::Clients(Parts parts)
     : parts_(parts), options_(parts.dialler.options), anonymous_(parts.logins.find("", "")) {
+  parts_.dialler.close_for_memory = [this](std::uint64_t id) {
+    if (const auto found = clients_.find(id); found != clients_.end() && !found->second->closed)
+      shed(*found->second);
+  };
   const commands::Table& table = parts_.table;
   for (const commands::Command& command : table.all()) rules_.push_back(default_rule(command));
   for (const bool containers : {true, false}) {
@@ -81,7 +85,8 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   if (client.wait != Wait::kNone && !is_slow_reader(client) && now < client.read_on_from &&
       left.size() > kReadAhead)
     client.socket->pause_input(true);
-  count(client, client.socket->backlog_bytes() == 0 ? left.size() : 0);
+  count(client, client.socket->backlog_bytes() == 0 ? left.size() : 0,
+        client.wait == Wait::kNone ? left.size() : 0);
   return input.size() - left.size();
 }
 

@@ -109,6 +109,7 @@ class Subscriber::Feed final : public Link {
  private:
   void on_ready() override { subscriber_.take_up(*this); }
   void on_reply(std::string_view reply) override { subscriber_.take(*this, reply); }
+  std::uint64_t recipient(std::string_view /*beginning*/) const override { return subscriber_.owner_.id; }
   void on_lost(std::string_view why, bool denied) override {
     subscriber_.note_break(*this);
     subscriber_.lose(*this);

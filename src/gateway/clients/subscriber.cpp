@@ -29,11 +29,18 @@ Subscriber::~Subscriber() {
   for (auto& [node, feed] : feeds_) dialler_.retire(std::move(feed));
 }
 
+// Each node is asked up to twice about it, and while it moves it is at two further nodes.
+std::size_t Subscriber::bytes_for(const Key& key) const {
+  const std::size_t name = key.second.size();
+  const std::size_t at_each_node = sizeof(Placement) + 2 * (sizeof(Feed::Asked) + 2 * name) + kOverhead;
+  return sizeof(Entry) + 3 * name + 2 * kOverhead + (sources_of(key).size() + 2) * at_each_node;
+}
+
 bool Subscriber::add(ChannelKind kind, std::string_view name) {
   const auto [entry, fresh] = entries_.try_emplace({kind, std::string(name)});
   if (!fresh) return false;
   ++counts_[index_of(kind)];
-  bytes_ += name.size() + kOverhead;
+  bytes_ += entry->second.bytes = bytes_for(entry->first);
   const Instant now = dialler_.host.now();
   if (awaited_++ == 0) {
     deadline_ = now + dialler_.options.hold_time;
@@ -53,7 +60,7 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   const auto entry = entries_.find({kind, std::string(name)});
   if (entry == entries_.end()) return false;
   --counts_[index_of(kind)];
-  bytes_ -= name.size() + kOverhead + entry->second.order.bytes();
+  bytes_ -= entry->second.bytes + entry->second.order.bytes();
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
   entries_.erase(entry);

@@ -133,6 +133,7 @@ class Subscriber {
     bool cut_short = false;           // A former primary's link has ended before its subscription did.
     bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
     std::uint64_t command = 0;        // The one that added it.
+    std::size_t bytes = 0;            // As they were counted then.
     Instant since;
     commands::Lanes begun = 0;  // The client has had a message of these, and so must have all that follow.
     std::array<messaging::GapDetector, commands::kMessageLanes> heard;
@@ -140,6 +141,7 @@ class Subscriber {
   };
 
   std::vector<Source> sources_of(const Key& key) const;
+  std::size_t bytes_for(const Key& key) const;
   bool is_short_of_links() const;
   bool may_have_link(const Address& node, bool needed, Eviction& eviction);
   void place(const Key& key, Entry& entry, Instant now);

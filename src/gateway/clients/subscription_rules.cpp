@@ -4,8 +4,6 @@
 namespace quorate::gateway {
 namespace {
 
-constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
-
 void confirm(const Call& call, ChannelKind kind, std::optional<std::string_view> name, resp::Writer& reply) {
   const Subscriber* const subscriber = call.client.subscriber.get();
   const auto count = [&](ChannelKind of) {
@@ -25,8 +23,6 @@ void subscribe(Call& call) {
       return call.fail(commands::kCostlyGlob);
   }
   Client& client = call.client;
-  if (client.subscribed() && client.subscriber->bytes() > kMaxSubscriptionBytes)
-    return call.fail("ERR too many subscriptions on this connection");
   if (!client.subscriber) {
     Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); }};
     client.subscriber = std::make_unique<Subscriber>(call.parts.dialler, call.parts.map, call.parts.directory,
@@ -39,6 +35,8 @@ void subscribe(Call& call) {
   for (const std::string_view name : call.args.subspan(1)) {
     if (client.subscriber->add(kKind, name)) added.emplace_back(name);
     confirm(call, kKind, name, writer);
+    client.clients.count(client);
+    if (client.doomed) return;
   }
   if (added.empty()) return call.reply.raw(confirmations.view());
   client.subscribing = std::make_unique<Client::Subscribing>(Client::Subscribing{

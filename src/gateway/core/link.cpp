@@ -159,6 +159,7 @@ void Link::forget_socket() {
   if (!ready()) end_greeting();
   if (ready() && --login_->links == 0) login_->passwords.clear();
   socket_ = nullptr;
+  dialler_.reply_room.count(unfinished_bytes_, 0);
   dialler_.open_links.erase(number_);
 }
 
@@ -175,7 +176,17 @@ std::size_t Link::on_input(std::string_view bytes) {
     code_ = resp::take_code(reply);
     greetings_left_ == 0 ? on_reply(reply) : take_greeting(reply);
   }
+  if (socket_ != nullptr && !dialler_.reply_room.count(unfinished_bytes_, left.size())) [[unlikely]] {
+    dialler_.close_for_memory(recipient(left));
+    fail("the gateway has no memory left for its reply");
+  }
   return bytes.size() - left.size();
+}
+
+bool Link::admit_reply(std::uint64_t client, std::size_t bytes) const {
+  if (dialler_.reply_room.could_hold(bytes)) return true;
+  dialler_.close_for_memory(client);
+  return false;
 }
 
 void Link::take_greeting(std::string_view reply) {

@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "gateway/core/host.h"
 #include "gateway/core/options.h"
+#include "gateway/core/reply_room.h"
 #include "gateway/core/shard_map.h"
 #include "gateway/core/stats.h"
 #include "resp/errors.h"
@@ -98,6 +99,8 @@ struct Dialler {
   // Nodes that have ended a link of a login with several passwords, since the last turn.
   std::vector<std::pair<std::shared_ptr<Login>, Address>> hang_ups;
   std::function<void(const Login& login, std::string_view push)> invalidate;
+  ReplyRoom reply_room;
+  std::function<void(std::uint64_t client)> close_for_memory = [](std::uint64_t) {};
   bool missed_invalidations = false;  // Since the last turn, so clients must drop all that they cache.
   std::vector<std::unique_ptr<Link>> retired;
   Instant quiet_until = Instant::min();
@@ -143,12 +146,16 @@ class Link : SocketUser {
   void fail(std::string_view why, bool denied = false);
   // The same, because what the node sent cannot be the reply that is due.
   void fail_garbled();
+  // Returns whether the gateway has the memory for a reply of this size. If not, it closes that client.
+  bool admit_reply(std::uint64_t client, std::size_t bytes) const;
 
  protected:
   virtual void on_ready() = 0;
   virtual void on_reply(std::string_view reply) = 0;  // Or a push.
   // It is closed. `denied` says that `why` is the node's error for the login.
   virtual void on_lost(std::string_view why, bool denied) = 0;
+  // The id of the client for whom the reply or push that begins so is meant, or zero.
+  virtual std::uint64_t recipient(std::string_view /*beginning*/) const { return 0; }
 
  private:
   std::size_t on_input(std::string_view bytes) override;
@@ -179,6 +186,7 @@ class Link : SocketUser {
   Instant heard_at_;
   Instant felt_at_{};
   resp::ReplyScanner scanner_;
+  std::size_t unfinished_bytes_ = 0;  // As the ReplyRoom has counted them.
 };
 
 // How long to wait before dialling a node again: briefly at first, and then for longer.

@@ -46,7 +46,8 @@ std::optional<WaitUntil> ReplyPace::wait_for_room(Request& request, const DataLi
   Request::LargeReply& large = request.large_reply;
   const bool had_queued = large.queued_at != kNever;
   large.queued_at = std::min(large.queued_at, now);
-  const bool has_room = request.origin->has_room_for(request.command().ticket, large.bytes);
+  const bool has_room = request.origin->has_room_for(request.command().ticket, large.bytes) &&
+                        link.admit_reply(request.origin->id, large.bytes);
   if (request.session && !any_from(request, [](const Request& each) { return each.sent() != nullptr; })) {
     for (Request* each = &request; each != nullptr; each = each->later) Tags::settle(*each);
   }

@@ -86,6 +86,10 @@ void DataLink::on_reply(std::string_view reply) {
   pool_.give_back(*this, false, heard_at());
 }
 
+std::uint64_t DataLink::recipient(std::string_view beginning) const {
+  return in_flight.empty() || beginning.starts_with('>') ? 0 : in_flight.front()->origin->id;
+}
+
 void DataLink::on_lost(std::string_view why, bool denied) {
   broken = true;
   if (denied) profile_.login->judged_at = Instant::min();

@@ -60,6 +60,7 @@ class DataLink final : public Link {
   void on_ready() override;
   void on_reply(std::string_view reply) override;
   void on_lost(std::string_view why, bool denied) override;
+  std::uint64_t recipient(std::string_view beginning) const override;
 
   LinkPool& pool_;
   Profile& profile_;

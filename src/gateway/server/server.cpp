@@ -59,6 +59,10 @@ class Server {
                  .held = [this] { return gateway_.clients().caches().bytes(); },
                  .allow = [this](std::size_t bytes) { gateway_.clients().caches().limit_bytes(bytes); },
                  .rank = memory::Rank::kCache});
+    ReplyRoom& replies = gateway_.clients().parts().dialler.reply_room;
+    budget_.add({.name = "links",
+                 .held = [&replies] { return replies.held(); },
+                 .allow = [&replies](std::size_t bytes) { replies.allow(bytes); }});
     gateway_.clients().room().draw_on(
         budget_, settings_.tls_for_clients.has_value(), [this] { return gateway_.clients().memory(); },
         [this] { return gateway_.clients().open(); });

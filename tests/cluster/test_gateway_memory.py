@@ -1,0 +1,71 @@
+"""No request, reply or message takes a gateway past its --memory, as the kernel measures it."""
+
+import contextlib
+
+import pytest
+from harness import wait_until
+
+pytestmark = pytest.mark.slow  # Under a sanitizer, most of a process's memory is the sanitizer's.
+
+MEMORY = 128
+MEGABYTE = "x" * 1_000_000
+
+
+@pytest.fixture
+def gateway(make_cluster):
+    """It must have stayed within its memory when the test ends, and have kept a bystander."""
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="1gb", client_memory="1gb")
+    gateway = cluster.add_gateway(memory=MEMORY)
+    gateway.node = cluster.primary()
+    with gateway.connect() as bystander:
+        yield gateway
+        assert bystander.call("INCR", "bystander") == 1
+    assert gateway.peak() <= MEMORY << 20
+
+
+@pytest.mark.parametrize("way", ["MGET", "LPOP", "SET", "MULTI"])
+def test_a_request_is_served_if_it_fits_and_else_closes_its_client(gateway, way):
+    for n in range(100):
+        assert gateway.node.call("SET", n, MEGABYTE) == "OK" and gateway.node.call("RPUSH", "list", MEGABYTE)
+
+    def ask(megabytes):
+        requests = {
+            "MGET": [("MGET", *range(megabytes))],
+            "LPOP": [("LPOP", "list", megabytes)],
+            "SET": [("SET", "key", MEGABYTE * megabytes)],
+            "MULTI": [("MULTI",), *[("SET", "key", MEGABYTE)] * megabytes, ("EXEC",)],
+        }[way]
+        with gateway.connect() as client:
+            return client.pipeline(requests)[-1]
+
+    assert ask(20)
+    with pytest.raises(ConnectionError):
+        ask(80)
+    assert gateway.call("LLEN", "list") == (80 if way == "LPOP" else 100)
+
+
+@pytest.mark.parametrize("way", ["SUBSCRIBE", "XREAD"])
+def test_a_large_message_to_many_comes_whole_or_closes_them(gateway, way):
+    text, served = MEGABYTE * 3, 0
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(gateway.connect()) for _ in range(100)]
+        if way == "SUBSCRIBE":
+            assert all(client.call("SUBSCRIBE", "news") for client in clients)
+            assert gateway.node.call("PUBLISH", "news", text)
+        else:
+            for client in clients:
+                client.send(("XREAD", "BLOCK", 0, "STREAMS", "news", 0))
+            wait_until(lambda: gateway.node.info()["blocked_clients"] == "100", "all to wait")
+            assert gateway.node.call("XADD", "news", "1-1", "f", text)
+        for client in clients:
+            with contextlib.suppress(ConnectionError):
+                # A client that is closed in the middle of its reply fails at the PING.
+                reply, _ = client.read(), client.call("PING")
+                assert reply in (["message", "news", text], [["news", [["1-1", ["f", text]]]]])
+                served += 1
+    assert served > 0
+
+
+def test_one_request_for_many_subscriptions_closes_its_client(gateway):
+    with gateway.connect() as client, pytest.raises(ConnectionError):
+        client.call("SUBSCRIBE", *(f"__keyspace@0__:{n}" for n in range(200_000)))
