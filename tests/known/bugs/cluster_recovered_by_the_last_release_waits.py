@@ -1,23 +1,30 @@
 """0.2.0 recovers one rack, which is then upgraded node by node. It must come back from a clean stop.
-In the control the present program recovers it. It shows only if QUORATE_EARLIER is a build of 1ca9f06."""
+In the control the present program recovers it."""
 
 import subprocess
 import time
 
-from kit import CONTROL, EARLIER, QUORATE, Fleet, end, reply, tool, until
+from kit import CONTROL, QUORATE, RELEASE_0_2_0, Fleet, end, reply, tool, until
 
 PORTS = list(range(9000, 9009))
 A = PORTS[::3]
 with Fleet() as f:
     if not CONTROL:
-        f.binary = dict.fromkeys(PORTS, EARLIER)
+        f.binary = dict.fromkeys(PORTS, RELEASE_0_2_0)
     f.create(PORTS)
     assert reply(9000, "SET", "k", "kept") == "OK"
     time.sleep(1)
     f.kill([p for p in PORTS if p not in A])
     time.sleep(2)
     for _ in range(2):
-        command = [QUORATE if CONTROL else EARLIER, "recover", "127.0.0.1:9000", "--yes", "--timeout", "4"]
+        command = [
+            QUORATE if CONTROL else RELEASE_0_2_0,
+            "recover",
+            "127.0.0.1:9000",
+            "--yes",
+            "--timeout",
+            "4",
+        ]
         gone = ",".join(f"127.0.0.1:{p}" for p in PORTS if p not in A)
         subprocess.run(command + (["--gone", gone] if CONTROL else []), check=False)
     time.sleep(2)

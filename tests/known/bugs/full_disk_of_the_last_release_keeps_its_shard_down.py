@@ -1,17 +1,17 @@
 """A shard of 0.2.0 loses power. The disk of the copy with the longest log is full, and the nodes start on this release.
 
 The shard must serve. With --control that disk has room. It needs to mount tmpfs.
-It shows only if QUORATE_EARLIER is a build of 1ca9f06.
+
 """
 
 import contextlib
 import time
 
-from kit import CONTROL, EARLIER, C, Fleet, end, reply, shards, until
+from kit import CONTROL, RELEASE_0_2_0, C, Fleet, end, reply, shards, until
 
 NODES = [9000, 9001, 9002]
 with Fleet() as fleet, fleet.small_disks(NODES, "64m"):
-    fleet.binary = dict.fromkeys(NODES, EARLIER)
+    fleet.binary = dict.fromkeys(NODES, RELEASE_0_2_0)
     fleet.create(NODES)
     time.sleep(8)
     ((primary, *replicas),) = shards().values()
