@@ -45,6 +45,14 @@ int report(const DrainArguments& options, std::size_t nodes, std::size_t failed)
   return options.undo ? 1 : 0;
 }
 
+Json ask_drain(tools::Session& session, const Json& request, bool begun) try {
+  return session.ask("DRAIN", request);
+} catch (const client::Error& error) {
+  if (!begun) throw;
+  throw std::runtime_error(
+      fmt::format("the drain has begun, and goes on until --undo, but: {}", error.what()));
+}
+
 int drain(const DrainArguments& options) {
   Json request = drain_request(options);
   tools::Session session = options.target.open();
@@ -53,7 +61,7 @@ int drain(const DrainArguments& options) {
 
   const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);
   for (std::string last_shown;; std::this_thread::sleep_for(100ms)) {
-    const Json answer = session.ask("DRAIN", request);
+    const Json answer = ask_drain(session, request, !last_shown.empty() && !options.undo);
     const std::size_t nodes = answer.at("nodes").size();
     if (answer.at("done")) return report(options, nodes, answer.value("failed", Json::array()).size());
     const std::string news =

@@ -19,6 +19,7 @@ using tools::shown;
 
 constexpr std::size_t kMovesShown = 20;
 constexpr Duration kLoadWindow = 5s;
+constexpr Duration kTimeToSpread = 10s;
 constexpr Duration kTimeToRenew = 60s;
 
 struct ReshardArguments {
@@ -92,7 +93,7 @@ void check_sizes(const Json& plan, const tools::ReshardSizes& sizes) {
 void await_roll(tools::Session& session) {
   const Instant deadline = os::now() + kTimeToRenew;
   for (Instant next_line = os::now() + 1s;; std::this_thread::sleep_for(100ms)) {
-    const Json status = session.ask("STATUS");
+    const Json& status = session.refresh(kTimeToRenew);
     if (status.at("roll").at("settled") == true) return;
     if (os::now() > deadline)
       throw std::runtime_error(
@@ -108,11 +109,16 @@ void await_roll(tools::Session& session) {
 void follow(tools::Session& session, const Json& shards) {
   Json last_shown;
   std::set<std::string> told;
-  for (Instant next_line = os::now();; std::this_thread::sleep_for(100ms)) {
-    const Json status = session.ask("STATUS");
+  for (Instant next_line = os::now(), seen_running = next_line;; std::this_thread::sleep_for(100ms)) {
+    const Json& status = session.refresh(kTimeToRenew);
     const Json& reshard = status.at("reshard");
     if (reshard.is_null() && status.at("shards").size() == shards) break;
-    if (reshard.is_null()) continue;
+    if (reshard.is_null() && os::now() < seen_running + kTimeToSpread) continue;
+    if (reshard.is_null())
+      throw std::runtime_error(
+          fmt::format("the reshard has ended with {} shards, and not {}. Run the command again",
+                      status.at("shards").size(), shown(shards)));
+    seen_running = os::now();
     if (reshard.at("shards") != shards) throw std::runtime_error("another reshard has replaced this one");
     for (const Json& problem : status.at("problems")) {
       if (problem.at("kind") == "stalled" && told.insert(shown(problem.at("text"))).second)
@@ -129,7 +135,7 @@ void follow(tools::Session& session, const Json& shards) {
 
 int reshard(const ReshardArguments& options) {
   tools::Session session = options.target.open();
-  const Json& status = session.status();
+  const Json status = session.refresh(kTimeToSpread);
   const std::size_t shards_now = status.value("shards", Json::array()).size();
   const Json running = status.value("reshard", Json());
   if (!running.is_null() && (options.shards == 0 || running.at("shards") == options.shards)) {
@@ -144,7 +150,9 @@ int reshard(const ReshardArguments& options) {
     request["weights"] =
         spread(options.by == "data" ? sizes.weights() : weigh_load(options, session.access()));
   const Json plan = session.ask("RESHARD", request);
-  if (plan.at("moves").empty() && plan.at("shards") == shards_now) {
+  if (!running.is_null()) {
+    fmt::print("This replaces the reshard to {} shards that is running.\n", shown(running.at("shards")));
+  } else if (plan.at("moves").empty() && plan.at("shards") == shards_now) {
     if (!options.plan_only) await_roll(session);
     fmt::print("The {} shards are already even.\n", shards_now);
     return 0;

@@ -16,7 +16,8 @@ DrainRequest::DrainRequest(const LocalMap& map, const Timing& timing, Timers& ti
       until_(timers.now() + timing.roll_call_lasts),
       muster_(map, timing, timers, outbox, learner, nonce) {
   const Group nodes = targets();
-  if (!undo_) require_enough_left(nodes);
+  // A refusal says that nothing was done, which is false of a drain that has begun.
+  if (!undo_ && !std::ranges::all_of(nodes, &NodeEntry::draining)) require_enough_left(nodes);
   std::vector<NodeId> asked = witnesses();
   for (const NodeEntry* node : nodes) {
     if (undo_ || (node->alive() && !node->draining)) outbox.send(node->id, Drain{node->run, undo_});

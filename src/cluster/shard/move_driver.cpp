@@ -125,6 +125,7 @@ void MoveDriver::review_move(const Record& record) {
     pending_.begin_move.reset();
     pending_.retire = false;
   }
+  if (map_.goal().has(record.shard())) pending_.retire = false;  // The order was for an earlier goal.
   if (!record.outgoing || record.outgoing->dropped) return;
   const Move& move = *record.outgoing;
   // The range is stopped, and the voters are out of reach. No one else may claim its drop.

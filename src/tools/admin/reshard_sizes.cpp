@@ -44,11 +44,15 @@ Weights ReshardSizes::weights() const {
   return weights;
 }
 
+const Sizes& ReshardSizes::sizes_of(const Json& shard) const {
+  const auto found = shards_.find(shard);
+  if (found == shards_.end())
+    throw client::RefusedError("shard " + shard.dump() + " has no primary; see quorate status");
+  return found->second;
+}
+
 std::uint64_t ReshardSizes::bytes_of(const Json& move) const {
-  const auto source = shards_.find(move.at("from"));
-  if (source == shards_.end())
-    throw client::RefusedError("shard " + move.at("from").dump() + " has no primary; see quorate status");
-  return source->second.bytes_in(slots_of(move.at("slots")));
+  return sizes_of(move.at("from")).bytes_in(slots_of(move.at("slots")));
 }
 
 std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& plan) const {
@@ -63,6 +67,8 @@ std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& pla
   }
   for (const Json& move : plan.at("moves")) {
     const std::uint64_t bytes = bytes_of(move);
+    // A target that was not measured would seem to be empty and unlimited.
+    if (!outcomes.contains(move.at("to"))) sizes_of(move.at("to"));
     outcomes[move.at("from")].lost += bytes;
     outcomes[move.at("to")].gained += bytes;
   }

@@ -33,6 +33,8 @@ class ReshardSizes {
   std::map<unsigned, Outcome> outcomes(const Json& plan) const;  // By shard.
 
  private:
+  const Sizes& sizes_of(const Json& shard) const;  // Throws client::RefusedError if it has no primary.
+
   std::map<unsigned, Sizes> shards_;
   std::uint64_t spare_maxmemory_ = 0;       // The least, since any spare may come to lead a new shard.
   std::vector<std::uint64_t> spare_disks_;  // The largest first.

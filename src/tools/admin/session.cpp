@@ -1,5 +1,10 @@
 #include "tools/admin/session.h"
 
+#include <algorithm>
+#include <thread>
+
+#include "os/clock.h"
+
 namespace quorate::tools {
 namespace {
 
@@ -21,6 +26,17 @@ Session::Session(const Address& address, client::Access access)
       status_(administer(*client_, "STATUS")),
       nodes_(live_nodes(status_)) {
   if (nodes_.empty()) nodes_.push_back(address);
+}
+
+const Json& Session::refresh(Duration patience) {
+  const auto is_isolated = [](const Json& problem) { return problem.at("kind") == "isolated"; };
+  for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(100ms)) {
+    status_ = ask("STATUS");
+    if (std::ranges::none_of(status_.at("problems"), is_isolated)) return status_;
+    if (os::now() > deadline)
+      throw std::runtime_error("no node was found that reaches a majority of the voters; see quorate status");
+    client_.reset();
+  }
 }
 
 Json Session::ask(const std::string& verb, const Json& arguments) {

@@ -17,7 +17,11 @@ class Session {
   // The request must be safe to repeat. Throws RefusedError, or ConnectionError once every node has failed.
   Json ask(const std::string& verb, const Json& arguments = nullptr);
 
-  // The STATUS from when the session began, and the nodes that had not failed then.
+  // Turns to a node that reaches the voters, and returns its STATUS. What any other node says may be old.
+  // Throws std::runtime_error if it finds none in that time.
+  const Json& refresh(Duration patience);
+
+  // The STATUS from when the session began or was last refreshed, and the nodes that had not failed at first.
   const Json& status() const { return status_; }
   const std::vector<Address>& nodes() const { return nodes_; }
   const client::Access& access() const { return access_; }

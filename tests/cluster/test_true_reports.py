@@ -1,0 +1,75 @@
+"""reshard and drain report only what has happened."""
+
+import time
+
+from harness import wait_until
+from harness.network import cut, in_group, private_network
+from moments import Following
+
+
+def spare_of(cluster):
+    return next(cluster.node(node["id"]) for node in cluster.status()["nodes"] if node["role"] == "spare")
+
+
+def test_a_resharding_is_taken_back_before_its_first_move(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0, spares=1, node_timeout="60s")
+    asked, spare = cluster.primary(), spare_of(cluster)
+    spare.pause()
+    assert asked.admin("RESHARD", shards=4, confirm=True)["started"]
+    spare.kill()
+    cluster.run("reshard", asked.address, "--shards", 3, "--yes")
+    status = asked.admin("STATUS")
+    assert status["reshard"] is None and len(status["shards"]) == 3
+
+
+def test_reshard_takes_no_word_from_a_node_that_is_cut_off(make_cluster):
+    with private_network():
+        cluster = make_cluster(shards=3, replicas=0, spares=1, start=False)
+        for node in cluster.nodes:
+            node.wrapper = in_group(node.port)
+        cluster.start()
+        cluster.create(3, 0)
+        away = spare_of(cluster)
+        rest = [node for node in cluster.nodes if node is not away]
+        cut([away], rest)
+        cluster.run("reshard", rest[0].address, "--shards", 2, "--yes")
+        cluster.run("reshard", away.address, "--shards", 3, "--yes")
+        wait_until(lambda: all(len(node.admin("STATUS")["shards"]) == 3 for node in rest), "three shards", 20)
+
+
+def test_an_emptied_shard_does_not_retire_once_it_is_wanted_again(make_cluster, folder):
+    cluster = make_cluster(shards=3, replicas=0, node_timeout="60s")
+    emptied = cluster.primary(2)
+    with Following(cluster, folder / "backup") as backup:  # A followed shard retires 10 s late.
+        backup.wait_saved()
+        assert emptied.admin("RESHARD", shards=2, confirm=True)["started"]
+        wait_until(lambda: emptied.admin("STATUS")["shards"][2]["slots"] == [], "the shard to be emptied")
+        time.sleep(1)  # For the order to retire.
+        rebalancer = cluster.node(emptied.admin("STATUS")["roll"]["seats"][0])
+        rebalancer.pause()
+        assert emptied.admin("RESHARD", shards=3, confirm=True)["started"]
+        time.sleep(11)
+        rebalancer.resume()
+        wait_until(lambda: emptied.admin("STATUS")["reshard"] is None, "the resharding to end")
+    assert [bool(shard["slots"]) for shard in emptied.admin("STATUS")["shards"]] == [True] * 3
+
+
+def test_no_plan_is_made_for_a_shard_that_cannot_be_measured(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0, ack_after="memory")
+    asked, target = cluster.primary(1), cluster.primary(0)
+    target.kill()
+    target.drop_shared_memory()
+    target.start()
+    wait_until(lambda: [node["role"] for node in asked.admin("STATUS")["nodes"]].count("primary") == 2)
+    done = cluster.run("reshard", asked.address, "--shards", 1, "--plan", check=False)
+    assert done.returncode == 1 and "shard 0 has no primary" in done.stderr
+
+
+def test_a_drain_that_has_begun_is_not_called_refused(make_cluster):
+    cluster = make_cluster(shards=2)
+    cluster.run("drain", cluster.address, "--rack", "rack-1")
+    asked, lost = cluster.copies(0)
+    lost.kill()
+    wait_until(lambda: any(node["failed"] for node in asked.admin("STATUS")["nodes"]))
+    drained = asked.admin("DRAIN", rack="rack-1")["nodes"]
+    assert set(drained) == {node.id for node in cluster.rack("rack-1")}
