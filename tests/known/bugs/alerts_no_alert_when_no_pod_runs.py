@@ -6,6 +6,7 @@ In the control the nodes die and their pods stay. Right: QuorateClusterDown fire
 import contextlib
 import http.client
 import json
+import shutil
 import time
 import urllib.parse
 from pathlib import Path
@@ -84,7 +85,7 @@ with Kubernetes() as k, children() as spawn:
         )
     )
     k.run(
-        "prometheus",
+        shutil.which("prometheus"),
         **{
             "config.file": k.root / "prometheus.yml",
             "storage.tsdb.path": k.root / "tsdb",

@@ -1,4 +1,5 @@
-"""A primary's folder is on ext4 whose disk hangs for 2 s, up to 20 times, while its journal is kept busy and clients write. Its data thread must go on answering PING within 1 s.
+"""A primary's folder is on ext4 whose disk hangs for 2 s, up to 20 times, while its journal is kept busy and clients write. Its data thread must go on answering PING within 1 s,
+and `quorate wait` must return within 40 s of each hang.
 The control does not hang the disk. It needs loop devices, mkfs.ext4 and fsfreeze."""
 
 import contextlib
@@ -115,7 +116,10 @@ with tempfile.TemporaryDirectory() as d, contextlib.ExitStack() as mounts, child
     asked, stacks = time.time() + 999, set()
     background(where_it_waits)
     for turn in range(20):
-        tool("wait", "127.0.0.1:9000", timeout=40)
+        if tool("wait", "127.0.0.1:9000", "--timeout", 40)[0] != 0:
+            stacks.add("quorate wait, for 40 s")
+            worst.append(40)
+            break
         hand_over(nodes, "k", nodes[0])
         time.sleep(1)
         c = C(9000)
