@@ -212,10 +212,10 @@ constexpr Command kIntrospectionCommands[] = {
     {"command|count", 2, 0, kIntrospectionGroup, kNoKeys, count, "", "Counts the commands."},
     {"command|list", -2, 0, kIntrospectionGroup, kNoKeys, list,
      "[FILTERBY ACLCAT category | FILTERBY PATTERN pattern]", "Lists the commands' names."},
-    {"command|getkeys", -3, 0, kIntrospectionGroup, kNoKeys, getkeys<false>, "command [argument ...]",
+    {"command|getkeys", -3, kSecret, kIntrospectionGroup, kNoKeys, getkeys<false>, "command [argument ...]",
      "Picks out the keys of a request."},
-    {"command|getkeysandflags", -3, 0, kIntrospectionGroup, kNoKeys, getkeys<true>, "command [argument ...]",
-     "Picks out the keys of a request, and says whether it may write."},
+    {"command|getkeysandflags", -3, kSecret, kIntrospectionGroup, kNoKeys, getkeys<true>,
+     "command [argument ...]", "Picks out the keys of a request, and says whether it may write."},
 };
 
 }  // namespace

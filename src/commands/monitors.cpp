@@ -59,7 +59,8 @@ std::string monitor_line(const Call& call, bool redacts) {
   // The command inside a ONCE has a line of its own, if it runs.
   const auto inner_at = static_cast<std::size_t>(call.command.keys.inner_at);
   const Args own = inner_at != 0 ? call.args.first(inner_at) : call.args;
-  for (const std::string& word : shown_arguments(call.command, own, kMonitoredArguments, redacts))
+  for (const std::string& word :
+       shown_arguments(parts.table, call.command, own, kMonitoredArguments, redacts))
     append_quoted_word(line, word);
   line += "\r\n";
   return line;

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "commands/command.h"
+#include "commands/table.h"
 
 namespace quorate::commands {
 
@@ -17,7 +17,7 @@ struct ShownLimits {
 };
 
 // They are shortened, and hold no secret. If `redacts`, only the command's name can be read.
-std::vector<std::string> shown_arguments(const Command& command, Args args, ShownLimits limits,
-                                         bool redacts = false);
+std::vector<std::string> shown_arguments(const Table& table, const Command& command, Args args,
+                                         ShownLimits limits, bool redacts = false);
 
 }  // namespace quorate::commands

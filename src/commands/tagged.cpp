@@ -104,7 +104,7 @@ void cancel(Call& call) { call.fail(kCancelled); }
 
 constexpr Flags kTaggedFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kTaggedCommands[] = {
-    {"tagged", -3, kTaggedFlags, Group::kConnection, kNoKeys, reject, "tag command [argument ...]",
+    {"tagged", -3, kTaggedFlags | kSecret, Group::kConnection, kNoKeys, reject, "tag command [argument ...]",
      "For gateways: runs a command at most once, and gives every repeat the first reply."},
     {"gateway|cancel", 2, kTaggedFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
@@ -113,7 +113,7 @@ constexpr Command kTaggedCommands[] = {
      "[TRAIL trail] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
-    {"gateway|for", -4, kTaggedFlags, Group::kConnection, kNoKeys, reject_caller,
+    {"gateway|for", -4, kTaggedFlags | kSecret, Group::kConnection, kNoKeys, reject_caller,
      "client command [argument ...]",
      "For gateways: runs a command, and names its client for the history and the slow log."},
 };

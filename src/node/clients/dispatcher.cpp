@@ -340,7 +340,7 @@ void Dispatcher::record_time(const Connection& client, const Prepared& request, 
   if (request.command == nullptr) return;
   stats_.command_time[request.command->id].add(took);
   if (static_cast<std::uint64_t>(took.count()) >= settings_.slowlog_log_slower_than) [[unlikely]] {
-    slow_log_.add(client, request, took);
+    slow_log_.add(executor_.parts().table, client, request, took);
   }
 }
 

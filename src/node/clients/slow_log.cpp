@@ -11,11 +11,12 @@ constexpr std::size_t kMaxSpikes = 160;
 
 }  // namespace
 
-void SlowLog::add(const Connection& client, const commands::Prepared& request, Duration took) {
+void SlowLog::add(const commands::Table& table, const Connection& client, const commands::Prepared& request,
+                  Duration took) {
   Entry entry{next_id_++,
               os::unix_micros() / 1'000'000,
               took,
-              commands::shown_arguments(*request.command, request.args, kLoggedArguments),
+              commands::shown_arguments(table, *request.command, request.args, kLoggedArguments),
               Sender::of(client, request),
               request.command};
   spikes[entry.unix_seconds] = std::max(spikes[entry.unix_seconds], took);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "commands/table.h"
 #include "node/clients/connection.h"
 #include "node/clients/sender.h"
 #include "node/settings/settings.h"
@@ -25,7 +26,8 @@ class SlowLog {
 
   explicit SlowLog(const Settings& settings) : settings_(settings) {}
 
-  void add(const Connection& client, const commands::Prepared& request, Duration took);
+  void add(const commands::Table& table, const Connection& client, const commands::Prepared& request,
+           Duration took);
 
   std::deque<Entry> entries;                // The newest first.
   std::map<std::int64_t, Duration> spikes;  // The longest time in each recent Unix second that had an entry.
