@@ -13,16 +13,17 @@ void note_waits_for_zones(const Map& map, std::map<ShardId, Census::Shard>& shar
     staying[node.zone] += node.staying() ? 1 : 0;
     if (!node.staying()) away[node.zone].push_back(&node);
   }
-  std::map<ShardId, std::size_t> awaited;
+  std::map<ShardId, Group> awaited;
   for (const auto& [zone, nodes] : away) {
     if (staying.size() < 2 || nodes.size() < 2 || nodes.size() <= staying[zone]) continue;
     for (const NodeEntry* node : nodes) {
-      if (node->shard) ++awaited[*node->shard];
+      if (node->shard) awaited[*node->shard].push_back(node);
     }
   }
   for (auto& [id, shard] : shards) {
-    shard.waits_for_zone = awaited.contains(id) && shard.holders.size() >= 2 &&
-                           shard.holders.size() + awaited[id] >= map.copies();
+    if (awaited.contains(id) && shard.holders.size() >= 2 &&
+        shard.holders.size() + awaited[id].size() >= map.copies())
+      shard.awaited_zone = awaited[id].front()->zone;
   }
 }
 

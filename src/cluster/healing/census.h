@@ -26,9 +26,11 @@ struct Census {
     Group stalled;            // Joining, and getting nowhere. They go on trying, but do not count.
     Group departing;          // In sync, but reassigned.
     std::uint64_t bytes = 0;  // Of its data, roughly.
-    // Its missing copies are in a zone that is out, and it has two others. Spares are kept for further
-    // losses.
-    bool waits_for_zone = false;
+    // Its missing copies are in a zone that is out, and it has two others. The spares of other zones are kept
+    // for further losses.
+    std::optional<std::string_view> awaited_zone;
+
+    bool may_take(const NodeEntry* spare) const { return !awaited_zone || spare->zone == *awaited_zone; }
     bool appointed = false;  // For the planner to fill in. Its primary stays.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }

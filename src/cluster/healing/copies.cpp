@@ -158,7 +158,7 @@ void CopyPlanner::restore(const std::set<ShardId>& overdue) {
     Census::Shard& shard = census_.shards[id];
     while (shard.holders.size() < map_.copies()) {
       const Offer offer = best_spare(shard.holders, shard.stalled);
-      if (!offer.node) break;
+      if (!offer.node || !shard.may_take(offer.node)) break;
       assign(offer, id);
     }
   }

@@ -1,5 +1,7 @@
 #include "cluster/healing/rebalancer.h"
 
+#include <functional>
+
 #include "cluster/healing/copies.h"
 #include "cluster/healing/primaries.h"
 #include "cluster/healing/resharding.h"
@@ -38,7 +40,10 @@ std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
     }
   }
   for (const auto& [id, shard] : census.shards) {
-    if (!shard.led || shard.holders.size() >= map_.copies() || shard.waits_for_zone) continue;
+    if (!shard.led || shard.holders.size() >= map_.copies()) continue;
+    if (shard.awaited_zone &&
+        std::ranges::none_of(census.spares, std::bind_front(&Census::Shard::may_take, &shard)))
+      continue;
     const auto known = short_since_.find(id);
     const auto megabytes = static_cast<int>(std::min<std::uint64_t>(shard.bytes / 1'000'000, 1'000'000));
     const Duration for_size = timing_.replace_after_per_gigabyte * megabytes / 1000;
