@@ -45,6 +45,7 @@ class Disk {
   struct Space {
     std::uint64_t available = 0;  // Free, or taken by spares and by the snapshot that is being written.
     std::uint64_t margin = 0;     // What to allow for writes that are under way, on a disk of this size.
+    std::uint64_t reusable = 0;   // The part of `available` that files take.
   };
   // The log that the published snapshot has replaced, as far as it is kept.
   struct OldLog {
@@ -113,12 +114,10 @@ class Disk {
   virtual std::uint64_t snapshot_bytes() const = 0;  // Of the published one.
   // None if the disk has no known size.
   virtual std::optional<Space> space() const = 0;
-  // The most that its log and snapshot could take, short of the margin.
-  std::optional<std::uint64_t> usable_bytes() const {
-    const std::optional<Space> now = space();
-    if (!now) return std::nullopt;
-    const std::uint64_t all = now->available + log_space() + snapshot_bytes();
-    return all - std::min(all, now->margin);
+  // What its log and snapshot could take besides the disk's free space. The margin can make that negative.
+  std::int64_t room_besides_free() const {
+    const Space now = space().value_or(Space{});
+    return static_cast<std::int64_t>(now.reusable + log_space() + snapshot_bytes() - now.margin);
   }
   virtual std::unique_ptr<LogCursor> open_cursor() = 0;
   // No earlier copy of this node is in sync any more, so rings that it left can go.

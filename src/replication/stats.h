@@ -37,8 +37,7 @@ struct Stats {
   bool disk_short = false;    // Of room for its next snapshot.
   bool memory_short = false;  // Its own machine.
   Shortage shortage = Shortage::kNone;
-  std::optional<std::uint64_t>
-      disk_bytes;  // The most that its log and snapshot could take, if that is known.
+  std::int64_t disk_room_besides_free = 0;
   std::optional<std::uint64_t> disk_free_bytes;
   Position tail_end;  // Of `status.tail`, also while that is open.
   Offset tail_synced;

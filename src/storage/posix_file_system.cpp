@@ -103,11 +103,13 @@ void PosixFileSystem::remove(const std::string& name) { std::filesystem::remove(
 
 void PosixFileSystem::sync_names() { os::checked(::fsync(fd_.get()), folder_.string()); }
 
-std::optional<FileSystem::Space> PosixFileSystem::space() {
+std::optional<FileSystem::Space> PosixFileSystem::space() { return space_of(folder_); }
+
+std::optional<FileSystem::Space> space_of(const std::filesystem::path& folder) {
   std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(folder_, error);
+  const std::filesystem::space_info space = std::filesystem::space(folder, error);
   if (error || space.capacity == 0) return std::nullopt;
-  return Space{space.capacity, space.available};
+  return FileSystem::Space{space.capacity, space.available};
 }
 
 void PosixFileSystem::reserve(const std::string& name, std::uint64_t bytes) {

@@ -43,4 +43,7 @@ std::optional<DamagedFiles> latest_damaged_files(const std::filesystem::path& fo
 // any that it cannot read or sync.
 void sync_names_above(const std::filesystem::path& folder);
 
+// Of the disk that holds the folder. None if that has no known size. It may block.
+std::optional<FileSystem::Space> space_of(const std::filesystem::path& folder);
+
 }  // namespace quorate::storage

@@ -31,13 +31,15 @@ bool SpaceGauge::becomes_due(std::uint64_t logged, Instant now) {
 std::optional<replication::Disk::Space> SpaceGauge::space(std::uint64_t logged) const {
   const std::uint64_t full_at = full_at_.load(std::memory_order_relaxed);
   if (full_at == UINT64_MAX) return std::nullopt;
-  return replication::Disk::Space{full_at - std::min(full_at, logged), margin_};
+  return replication::Disk::Space{full_at - std::min(full_at, logged), margin_,
+                                  reusable_.load(std::memory_order_relaxed)};
 }
 
 void SpaceGauge::measure(std::uint64_t written, std::uint64_t as_good_as_free) {
   due_ = false;
   const std::optional<FileSystem::Space> space = files_.space();
   if (!space) return;
+  reusable_ = as_good_as_free;
   full_at_ = written + space->free + as_good_as_free;
   if (space->free > 4 * kReserveBytes && !std::exchange(reserved_, true))
     files_.reserve(kReserveName, kReserveBytes);

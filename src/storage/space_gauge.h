@@ -43,6 +43,7 @@ class SpaceGauge {
   std::uint64_t due_at_logged_ = 0;
   std::atomic<bool> due_ = false;
   std::atomic<std::uint64_t> full_at_ = UINT64_MAX;  // How much may be logged in all. Unknown at first.
+  std::atomic<std::uint64_t> reusable_ = 0;
 };
 
 }  // namespace quorate::storage

@@ -220,6 +220,16 @@ def test_a_resharding_that_a_disk_cannot_hold_is_refused(on_small_disks):
     assert "no room for its snapshots" in result.stderr and len(cluster.status()["shards"]) == 2
 
 
+def test_a_node_measures_its_disk_for_each_plan(on_small_disks):
+    node = on_small_disks("32m", replicas=0).nodes[0]
+    filler = node.disk / "another-programs-file"
+    for _ in range(5):
+        assert node.admin("SIZES")["disk"] > 24 << 20
+        filler.write_bytes(bytes(16 << 20))
+        assert node.admin("SIZES")["disk"] < 16 << 20
+        filler.unlink()
+
+
 def test_a_resharding_is_refused_for_its_spares_only_if_too_few_have_room(on_small_disks):
     cluster = on_small_disks("32m", replicas=0, spares=2)
     assert write(cluster, range(90)) is None

@@ -2,7 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "keyspace/slot_size.h"
+#include "net/errands.h"
 #include "node/commands/families.h"
+#include "node/folder.h"
+#include "storage/posix_file_system.h"
 
 namespace quorate::node {
 namespace {
@@ -15,8 +18,18 @@ constexpr Duration kStep = 500us;
 
 class Survey {
  public:
-  Survey(keyspace::Keyspace& data, const Settings& settings, std::optional<std::uint64_t> disk)
-      : data_(data), settings_(settings), disk_(disk) {}
+  // A plan rests on the answer, so the disk is measured now. Its gauge may not have seen another program's
+  // file.
+  explicit Survey(const Call& call)
+      : data_(call.db),
+        settings_(size_parts(call).settings),
+        room_besides_free_(families_of(call).backup.replica.stats().disk_room_besides_free) {
+    families_of(call).live.errands.run(
+        [folder = families_of(call).cluster.folder.path()] { return storage::space_of(folder); },
+        [disk = disk_](auto measured) {
+          *disk = {true, measured.get()};
+        });
+  }
 
   std::optional<Instant> operator()(resp::Writer& reply, Instant) {
     for (const Instant pause_at = os::now() + kStep; next_ < kSlotCount; ++next_) {
@@ -25,11 +38,16 @@ class Survey {
       slots_.push_back({next_, data_.count(next_), keyspace::estimate_slot_bytes(data_, next_)});
       estimated_ += slots_.back().bytes;
     }
+    if (!disk_->measured) return kNever;
     reply.bulk(answer().dump());
     return std::nullopt;
   }
 
  private:
+  struct Disk {
+    bool measured = false;
+    std::optional<storage::FileSystem::Space> space;  // None if it has no known size.
+  };
   struct Size {
     Slot slot;
     std::uint64_t keys;
@@ -45,13 +63,16 @@ class Survey {
     for (const auto [slot, keys, bytes] : slots_)
       slots.push_back({slot, keys, static_cast<std::uint64_t>(static_cast<double>(bytes) * scale)});
     nlohmann::json sizes{{"maxmemory", settings_.maxmemory}, {"slots", std::move(slots)}};
-    if (disk_) sizes["disk"] = *disk_;
+    if (disk_->space)
+      sizes["disk"] =
+          std::max<std::int64_t>(static_cast<std::int64_t>(disk_->space->free) + room_besides_free_, 0);
     return sizes;
   }
 
   keyspace::Keyspace& data_;
   const Settings& settings_;
-  std::optional<std::uint64_t> disk_;
+  std::int64_t room_besides_free_;
+  std::shared_ptr<Disk> disk_ = std::make_shared<Disk>();
   Slot next_ = 0;
   std::vector<Size> slots_;
   std::uint64_t estimated_ = 0;
@@ -59,8 +80,7 @@ class Survey {
 
 void sizes(Call& call) {
   if (!call.may_block) return call.fail("ERR This command must be sent by itself");
-  answer_when(
-      call, Survey(call.db, size_parts(call).settings, families_of(call).backup.replica.stats().disk_bytes));
+  answer_when(call, Survey(call));
 }
 
 constexpr Command kSizeCommands[] = {
