@@ -108,6 +108,12 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   // A gateway has already sent the transaction's commands, which would otherwise run one by one.
   if (session.gateway && command.has(kBeginsTransaction)) return std::nullopt;
   if (auto denial = parts.deny(session, command, request.args)) return denial;
+  // STALEREADS is a lasting mode, which a gateway also sets for its clients. So each use needs the right.
+  if (session.stale_reads && command.has(kRead | kWrite | kRunsOthers) && !command.has(kAdmin | kInAnyRole) &&
+      parts.db.is_passive(request.slot)) {
+    constexpr std::string_view kMode[] = {"stalereads"};
+    if (auto denial = parts.deny(session, *parts.table.find(kMode), kMode)) return denial;
+  }
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
   // A gateway has answered QUEUED already, and a refusal here would spread to the link's other clients.
   const bool left_to_exec = session.gateway && session.in_multi;

@@ -4,6 +4,7 @@ import pytest
 from harness import quorate, wait_until
 from moments import Following
 from test_live_changes import logs_in, refusal, write
+from test_standby import attach
 
 READS_THE_FEED = "on +@admin +@connection +cluster +info +quorate"
 
@@ -21,6 +22,22 @@ def test_a_feed_ends_with_its_right(make_cluster, folder, rule):
         wait_until(lambda: "NOPERM" in backup.log(), "the backup to be refused", 30)
     target.run("restore", target.address, folder / "backup")
     assert target.call("KEYS", "*") == ["before"]
+
+
+def test_each_stale_read_needs_the_right_to_stalereads(make_cluster, folder):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    assert source.call("SET", "hold", 250) == "OK"
+    attach(standby, source)
+    user = "user", standby.address, "fares"
+    standby.run(*user, "on ~* +@all", "--add-password-file", write(folder / "password", "a"))
+    reads = [("GET", "hold"), ("KEYS", "*"), ("EVAL_RO", "return redis.call('GET', KEYS[1])", 1, "hold")]
+    with standby.primary().connect() as direct, standby.add_gateway().connect() as through:
+        for client in direct, through:
+            assert client.pipeline([("AUTH", "fares", "a"), ("STALEREADS",)]) == ["OK", "OK"]
+            assert client.pipeline(reads) == ["250", ["hold"], "250"]
+        standby.run(*user, "--", "-stalereads")
+        for client in direct, through:
+            assert [str(reply).split()[0] for reply in client.pipeline(reads)] == ["NOPERM"] * 3
 
 
 def test_rotating_the_nodes_password_changes_no_right(make_cluster, folder):
