@@ -167,6 +167,26 @@ std::size_t Waiters::key_count(bool only_wanting_deletion) const {
   return std::ranges::count_if(queues_, [](const auto& entry) { return entry.second.wanting_deletion != 0; });
 }
 
+// A null says that there was nothing to take, so one that has given way to offers does so no longer. A
+// gateway that has not just consented is told READY (N11), and sends the command again with what is left of
+// its time.
+void Waiters::time_out(Session& session) {
+  Blocked& blocked = *session.blocked;
+  const auto has_supply = [&](const std::string& key) {
+    const keyspace::Item* const item = db_.peek(blocked.slot, key);
+    return item != nullptr && item->type() == blocked.type && supply_of(*item, blocked.group) > 0;
+  };
+  const auto has_consented = [&](const std::string& key) {
+    return queues_.find(key)->second.consenting.contains(blocked.arrival);
+  };
+  if (!blocked.takes || std::ranges::none_of(blocked.keys, has_supply)) {
+    blocked.end = Blocked::End::kTimeout;
+  } else if (!blocked.asks || std::ranges::any_of(blocked.keys, has_consented)) {
+    blocked.end = Blocked::End::kLastLook;
+  }
+  wake(session);
+}
+
 Session* Waiters::find_woken(Instant now) {
   end_lapsed_offers(now);
   while (serving_ || !changed_.empty()) {
@@ -178,11 +198,8 @@ Session* Waiters::find_woken(Instant now) {
     if (Session* session = next_of_key(now)) return session;
     serving_.reset();
   }
-  for (; next_deadline() <= now; deadlines_.erase(deadlines_.begin())) {
-    Session& session = *sessions_.at(deadlines_.begin()->second);
-    session.blocked->end = Blocked::End::kTimeout;
-    wake(session);
-  }
+  for (; next_deadline() <= now; deadlines_.erase(deadlines_.begin()))
+    time_out(*sessions_.at(deadlines_.begin()->second));
   while (!woken_.empty()) {
     const auto found = sessions_.find(woken_.front());
     woken_.pop_front();

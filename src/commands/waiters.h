@@ -16,7 +16,8 @@
 namespace quorate::commands {
 
 struct Blocked {
-  enum class End : std::uint8_t { kNotYet, kTimeout, kError };
+  // With kLastLook its time has run out while its keys held something for others, which it now may take.
+  enum class End : std::uint8_t { kNotYet, kTimeout, kLastLook, kError };
 
   std::vector<std::string> storage;
   std::vector<std::string_view> args;  // Into `storage`.
@@ -85,6 +86,7 @@ class Waiters {
   enum class Verdict : std::uint8_t { kWake, kPass, kEndWalk };
 
   Instant next_deadline() const { return deadlines_.empty() ? kNever : deadlines_.begin()->first; }
+  void time_out(Session& session);
   void end_lapsed_offers(Instant now);
   Session* find_woken(Instant now);
   Session* next_of_key(Instant now);

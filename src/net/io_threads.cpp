@@ -137,7 +137,7 @@ void IoThreads::deliver(const Batch::Item& report, const char*& bytes) {
     stream->writing_ = false;
     return stream->end_write(loan.writing, report.size);
   }
-  if (report.size < 0) return stream->fail(-report.size);
+  if (report.size < 0) return stream->read_failed(-report.size);
   loan.bytes_delivered += size;
   if (loan.thread != thread_for(*stream)) recall(*stream);
   stream->received(input);

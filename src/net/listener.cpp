@@ -5,6 +5,7 @@
 
 #include "os/clock.h"
 #include "os/log.h"
+#include "os/peer_end.h"
 #include "os/socket.h"
 
 namespace quorate::net {
@@ -14,7 +15,7 @@ constexpr int kAcceptsPerTurn = 16;
 constexpr int kHandshakesPerTurn = 2;
 constexpr Duration kRest = 250ms;
 
-bool has_left(const os::Fd& client) { return os::peer_has_closed(client.get(), 0ms); }
+bool has_left(const os::Fd& client) { return os::peer_end(client.get()) != os::PeerEnd::kOpen; }
 
 }  // namespace
 

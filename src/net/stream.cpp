@@ -12,6 +12,7 @@
 #include "net/io_threads.h"
 #include "net/tls.h"
 #include "net/uring.h"
+#include "os/peer_end.h"
 #include "os/socket.h"
 
 namespace quorate::net {
@@ -73,6 +74,11 @@ void Stream::fail(int error) {
   on_broken();
 }
 
+// A hang-up comes with no error if an earlier call has taken it, or if the socket is a Unix socket.
+bool Stream::outlives(int error) {
+  return (error == ECONNRESET || error == EPIPE || error == 0) && on_reset();
+}
+
 void Stream::update_watch() {
   if (!socket_) return;
   const bool stopped = paused_ || input_ended_ || (step_ && (step_->input_ended || !step_->later.empty()));
@@ -92,7 +98,9 @@ void Stream::on_ready(std::uint32_t events) {
   if ((events & EPOLLIN) != 0) {
     read_now();
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
-    fail(os::socket_error(fd()));
+    // The event would come in every turn. The socket is watched again when reading goes on.
+    const int error = os::socket_error(fd());
+    outlives(error) ? loop_.forget(fd()) : fail(error);
   }
 }
 
@@ -119,14 +127,14 @@ std::size_t Stream::unread() const {
 }
 
 bool Stream::end_was_overtaken() const {
-  return loop_.threads_->lent() > 0 && os::peer_has_closed(fd(), 0ms);
+  return loop_.threads_->lent() > 0 && os::peer_end(fd()) != os::PeerEnd::kOpen;
 }
 
 void Stream::read_now() {
   char* const buffer = loop_.read_buffer_.get();
   const ssize_t size = ::recv(socket_.get(), buffer, bulk_ ? kBulkReadBytes : kReadBytes, 0);
   if (size >= 0) return received({buffer, static_cast<std::size_t>(size)});
-  if (!transient(errno)) fail(errno);
+  if (!transient(errno)) read_failed(errno);
 }
 
 void Stream::received(std::string_view bytes) {
@@ -286,8 +294,10 @@ void Stream::write_now() {
 }
 
 void Stream::end_write(std::size_t offered, ssize_t result) {
-  if (result < 0 && !transient(static_cast<int>(-result))) return fail(static_cast<int>(-result));
-  const std::size_t written = std::max<ssize_t>(result, 0);
+  const int error = static_cast<int>(-result);
+  const bool failed = result < 0 && !transient(error);
+  if (failed && !outlives(error)) return fail(error);
+  const std::size_t written = failed ? offered : std::max<ssize_t>(result, 0);
   tls_ ? tls_->discard_output(written) : discard_sent(written);
   if (written < offered) {
     congested_ = true;

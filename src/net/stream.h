@@ -75,6 +75,10 @@ class Stream : Watcher {
   virtual void on_preview(std::string_view /*bytes*/) {}
   // The peer will send no more, but may still read.
   virtual void on_end_of_input() { fail(); }
+  // The peer has reset the connection, which may be reported more than once. If this returns true, the stream
+  // is not broken: it drops its output, and delivers the input that had reached this machine and then its
+  // end.
+  virtual bool on_reset() { return false; }
   // The connection broke, and is closed.
   virtual void on_broken() = 0;
   // The peer does not speak TLS, or one side does not trust the other. It is still open; on_broken follows.
@@ -94,6 +98,8 @@ class Stream : Watcher {
 
   void on_ready(std::uint32_t events) override;
   void read_now();
+  bool outlives(int error);
+  void read_failed(int error) { outlives(error) ? received({}) : fail(error); }
   void preview(std::string_view bytes) {
     if (in_.empty() && !tls_) on_preview(bytes);
   }

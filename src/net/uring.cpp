@@ -285,7 +285,7 @@ void Uring::deliver(const Arrival& arrival) {
       reader->undelivered -= arrival.result;
       reader->stream->received(bytes_of(arrival));
     } else if (arrival.result != -ENOBUFS && arrival.result != -ECANCELED && arrival.result != -EINTR) {
-      reader->stream->fail(-arrival.result);
+      reader->stream->read_failed(-arrival.result);
     }
   }
   if ((arrival.flags & IORING_CQE_F_BUFFER) != 0) offer_buffer(arrival.flags >> IORING_CQE_BUFFER_SHIFT);

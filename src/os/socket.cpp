@@ -206,16 +206,6 @@ void retransmit_soon(int socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMinMicros, 5000);
 }
 
-bool peer_has_closed(int socket, std::chrono::milliseconds idle) {
-  pollfd watched{socket, POLLRDHUP, 0};
-  if (::poll(&watched, 1, 0) <= 0) return false;
-  if ((watched.revents & POLLHUP) != 0) return true;
-  tcp_info info{};  // It stays zero for a Unix socket, whose peer gives POLLHUP once it has gone.
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent) >= idle.count();
-}
-
 bool is_unacknowledged(int socket, std::chrono::milliseconds silence) {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -81,9 +81,6 @@ void limit_window(int socket, int bytes);
 void retransmit_soon(int socket);
 // Whether it is still connecting, or has had to send again and has had no acknowledgement for this long.
 bool is_unacknowledged(int socket, std::chrono::milliseconds silence);
-// Whether the peer reads no more, or has closed its end of a connection that has carried no data for `idle`.
-// It makes no difference that input is still to be read.
-bool peer_has_closed(int socket, std::chrono::milliseconds idle);
 
 // Raises this process's limit on descriptors as far as it may, and returns it.
 std::size_t raise_descriptor_limit();

@@ -311,7 +311,7 @@ def test_sigterm_answers_all_that_was_read(cluster, gateway):
         writer.send(*[("INCR", key)] * 10)
         wait_until(lambda: gateway.metric("commands_total") == read + 10, "the gateway to read the writes")
         gateway.signal(15)
-        assert popper.read() is None
+        assert popper.socket.recv(1) == b""
         stalled.resume()
         assert [writer.read() for _ in range(10)] == list(range(2, 12)) and writer.socket.recv(1) == b""
     assert gateway.wait_down() == 0

@@ -251,5 +251,8 @@ def test_a_request_whose_client_hung_up_is_not_counted_as_failed(make_cluster):
         cluster.primary().kill()
         client.send(("INCR", "k"))
         wait_until(lambda: gateway.metric("requests_waiting") == 1, "the request to wait")
+        client.socket.settimeout(0.5)
+        with pytest.raises(TimeoutError):
+            client.read()
     wait_until(lambda: gateway.metric("requests_waiting") == 0, "it to be given up")
     assert (gateway.metric("requests_failed_total"), gateway.metric("requests_abandoned_total")) == (0, 1)

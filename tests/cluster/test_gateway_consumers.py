@@ -66,13 +66,47 @@ def test_a_stalled_gateway_takes_nothing_for_a_consumer_that_came_and_went(make_
         with gateway.connect() as consumer:
             consumer.send(("BLPOP", "q", 0))
     assert node.call("RPUSH", "q", *range(5)) == 5
-    time.sleep(0.3)  # Until then, a client may only have closed its sending side.
     gateway.resume()
     wait_until(
         lambda: gateway.metric("commands_total") >= 6 and gateway.metric("clients") <= 1,
         "the gateway to notice",
     )
     assert gateway.call("LLEN", "q") == 5
+
+
+@pytest.mark.parametrize("direct", [True, False])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_pop_does_not_time_out_beside_an_element_that_is_held_for_a_stalled_gateway(
+    make_cluster, way, direct
+):
+    pop, push, _ = WAYS[way]
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    server = node if direct else cluster.add_gateway()
+    assert node.call("XGROUP", "CREATE", "{q}s", "g", 0, "MKSTREAM") == "OK"
+    stalled = [block(gateway, node, pop) for _ in range(30)]
+    gateway.pause()
+    assert node.call(*push)
+    timeout = 10 if way == "stream" else 0.01
+    assert "job" in str(server.call(*[timeout if word == 0 else word for word in pop]))
+    gateway.resume()
+    for client in stalled:
+        client.close()
+
+
+def test_a_closed_consumer_takes_nothing_when_its_time_runs_out_behind_offers(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    stalled = [block(gateway, node, ("BLPOP", "q", timeout)) for timeout in [0] * 30 + [2]]
+    gateway.pause()
+    for client in stalled:
+        client.close()
+    time.sleep(1.8)  # The offers ahead of the last one take longer than the rest of its time.
+    assert node.call("RPUSH", "q", "job") == 1
+    wait_until(lambda: node.info("clients")["blocked_clients"] == "0", "every offer")
+    gateway.resume()
+    wait_until(lambda: gateway.metric("clients") <= 1, "the gateway to notice")
+    assert node.call("LLEN", "q") == 1
 
 
 def test_a_stalled_gateways_waiters_soon_let_others_pass_and_keep_their_places(make_cluster):

@@ -17,7 +17,9 @@ def test_a_blocking_pop_that_need_not_wait_is_answered_after_a_half_close(make_c
         with gateway.connect() as client:
             client.send(*[("BLPOP", "q", 0)] * 2, ("BLPOP", "{q}empty", 0), ("BLPOP", "q", 0))
             client.socket.shutdown(socket.SHUT_WR)
-            assert [client.read() for _ in range(4)] == [["q", str(n)], ["q", str(n + 1)], None, None]
+            assert [client.read() for _ in range(2)] == [["q", str(n)], ["q", str(n + 1)]]
+            with pytest.raises(ConnectionError):
+                client.read()
 
 
 def test_blocked_clients_keep_their_order_when_their_commands_are_sent_again(make_cluster):

@@ -20,7 +20,14 @@ def test_a_queue_that_outlasts_every_limit_only_delays_its_requests(make_cluster
 
         # The shard is spared a request whose client leaves while it waits.
         with gateways[0].connect() as impatient:
-            impatient.send(("INCR", "abandoned"))
+            assert impatient.call("PING") == "PONG"
+            cluster.nodes[0].pause()  # So that its turn cannot come first.
+            impatient.socket.settimeout(0.5)
+            with pytest.raises(TimeoutError):
+                impatient.call("INCR", "abandoned")
+        cluster.nodes[0].resume()
+        with gateways[0].connect() as one_shot:
+            one_shot.send(("INCR", "sent"))
         loader = stack.enter_context(gateways[0].connect(90))  # It closes its end too, but still reads.
         loader.send(*[("INCR", "loaded")] * 3)
         loader.socket.shutdown(socket.SHUT_WR)
@@ -28,6 +35,7 @@ def test_a_queue_that_outlasts_every_limit_only_delays_its_requests(make_cluster
         assert [loader.read() for _ in range(3)] == [1, 2, 3]
         for client in clients:
             assert [client.read() for _ in range(43)] == [*range(1, 43), "42"]
+    wait_until(lambda: cluster.call("GET", "sent") == "1", "the write of the client that closed at once")
     assert cluster.call("GET", "abandoned") is None and gateways[0].metric("requests_abandoned_total") == 1
     for gateway in gateways:
         assert gateway.metric("requests_resent_total") == gateway.metric("requests_failed_total") == 0

@@ -79,7 +79,7 @@ void move_element(Call& call, End from, End to) {
   if (source.refused()) return;
   if (!source || (timeout && call.must_give_way(call[1], source.size()))) {
     if (timeout && call.block({call.args.subspan(1, 1), List::kType, *timeout})) return;
-    return call.reply.null();
+    return call.session.blocked ? call.reply.null_array() : call.reply.null();
   }
   Collection<List> destination(call, call[2]);
   if (destination.refused()) return;

@@ -19,13 +19,27 @@ std::size_t Client::memory() const {
 
 std::size_t Client::on_input(std::string_view bytes) { return clients.read(*this, bytes); }
 
+// A client that still reads, or that closes right behind a batch, wants its requests run whatever befalls the
+// shards. One that leaves after a wait has given up and may try again elsewhere.
 void Client::on_end_of_input() {
+  constexpr Duration kRightBehind = 100ms;
+  const Instant now = clients.parts().dialler.host.now();
   input_ended = true;
-  clients.parts().forwarder.hurry(*this);
-  clients.turns().note_hang_up(*this, socket->backlog_bytes(), clients.parts().dialler.host.now());
+  hung_up = (requests() > 0 || socket->backlog_bytes() > 0) && may_have_left();
+  if (hung_up) {
+    if (now > active_at + kRightBehind) clients.parts().forwarder.hurry(*this);
+    clients.turns().note_hang_up(*this, socket->backlog_bytes(), now);
+  }
   clients.look_again(*this);
   // Its wait must end at once, or the node would hand the next element to a client that has gone.
   clients.parts().forwarder.unblock(*this);
+}
+
+// The first reply to a client that has closed brings a reset, while the rest of its batch may still wait.
+bool Client::on_reset() {
+  clients.parts().forwarder.unblock(*this);
+  clients.look_again(*this);
+  return true;
 }
 
 void Client::on_broken(std::string_view /*why*/) {
@@ -52,6 +66,7 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
   extend_unawareness();
   // Its library then connects again, with the password that it has by now.
   closing |= denied;
+  closing |= ending.is_cut();
   clients.count(*this);
   if (needs_looks() || socket == nullptr) clients.look_again(*this);
 }

@@ -129,11 +129,12 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_preview() const override { prefetch_bytes(this, sizeof *this); }
   void expect_answer() const override { prefetch_bytes(socket, Socket::kHotBytes); }
   void on_end_of_input() override;
+  bool on_reset() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
   bool has_room_for(Ticket ticket, std::size_t reply_bytes) const override;
-  bool has_hung_up(Duration idle) const override {
-    return socket == nullptr || socket->peer_has_closed(idle);
+  bool may_have_left() const override {
+    return socket == nullptr || socket->peer_end() >= os::PeerEnd::kPerhapsGone;
   }
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_no_room(const Request& write, std::string_view reply) override;
@@ -156,6 +157,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool listed = false;       // For a look in the next turn.
   bool closing = false;      // It is closed once it has its replies.
   bool input_ended = false;  // It is closing once it has no whole request left.
+  bool hung_up = false;      // It has ended its input with requests unanswered, and may have left.
   bool closed = false;
   bool admitted = false;          // It counts towards the most clients.
   bool leaving = false;           // It begins nothing new, so that a Handover can pass it on.

@@ -138,7 +138,7 @@ void Turns::end_reading(Client& client, std::size_t bytes_read, std::size_t byte
   claim->note_backlog(client.position, client.position + bytes_left, now);
   if (in_turn_of_ != nullptr) return;
   join(*waits_in_, client, now);
-  if (client.ending.patient_until != kNever) note_hang_up(client, bytes_left, now);
+  if (client.hung_up) note_hang_up(client, bytes_left, now);
 }
 
 // Only nodes of the third level say which users are exempt.
@@ -177,14 +177,15 @@ bool Turns::consents_to_shedding(Client& client, ShardIndex shard, std::size_t r
   return true;
 }
 
-// A client that leaves a lone request at a shard which is far behind has given up, even if no other has. A
-// loader may close its end behind its batch and still read.
+// A client that waits and then leaves a lone request at a shard which is far behind has given up, even if no
+// other has. A loader may close its end behind its batch and still read.
 void Turns::note_hang_up(Client& client, std::size_t bytes_left, Instant now) {
   if (client.wait != Client::Wait::kTurn) return;
   Client::Claim& claim = *client.claim;
   const auto is_far_behind = [&](const Load& load) {
-    return &load.queue == claim.queue && !claim.unfinished && claim.kind == overload::Claim::Kind::kClient &&
-           bytes_left <= claim.next_request_bytes && load.is_far_behind(now);
+    return client.ending.patient_until != kNever && &load.queue == claim.queue && !claim.unfinished &&
+           claim.kind == overload::Claim::Kind::kClient && bytes_left <= claim.next_request_bytes &&
+           load.is_far_behind(now);
   };
   if (!claim.queue->note_hang_up(claim, now) && std::ranges::none_of(loads_.all(), is_far_behind)) return;
   leave(client);

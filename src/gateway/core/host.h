@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "gateway/core/slow_request.h"
+#include "os/peer_end.h"
 #include "resp/buffer.h"
 #include "resp/errors.h"
 
@@ -21,6 +22,8 @@ class SocketUser {
   virtual void on_preview() const {}
   // The peer will send no more, but may still read.
   virtual void on_end_of_input() = 0;
+  // As net::Stream has it.
+  virtual bool on_reset() { return false; }
   // The socket is gone.
   virtual void on_broken(std::string_view why) = 0;
 
@@ -42,10 +45,8 @@ class Socket {
   virtual std::size_t unsent_bytes() const = 0;
   // The peer's machine has not taken the connection yet, or has long acknowledged nothing that was sent.
   virtual bool is_unacknowledged() const = 0;
-  // Whether the peer reads no more, or has closed its end and no data has passed for `idle`. It asks this
-  // machine, so it knows before on_end_of_input() or on_broken() is called, and counts the gateway's own
-  // stalls.
-  virtual bool peer_has_closed(Duration idle) const = 0;
+  // It asks this machine, so it knows before on_end_of_input() or on_broken() is called.
+  virtual os::PeerEnd peer_end() const = 0;
   // Makes the host give the core a turn after each write, for a user that waits for unsent_bytes() to fall.
   virtual void turn_when_written() = 0;
 

@@ -127,7 +127,6 @@ void Answers::take_preamble_reply(Request& request, DataLink& link, std::string_
   if (not_queued && resp::eval_denied(link.reason_of(reply))) request.origin->eval_denied = true;
   if (link.preamble_replies++ == 0) request.sent()->understood = request.sent()->expects && fits;
   if (is_place && fits) request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
-  if (is_place && request.origin->ending.unblocked) parts_.pool.end_wait(link);
 }
 
 void Answers::release_link(const Request& request, DataLink& link, bool final, bool failed, Instant now) {
@@ -165,10 +164,15 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
     sender.settle_as_not_run(request, now);
     return sender.advance(later, now);
   }
-  if (command.timeout.offset != 0 && is_null(reply) && now < command.timeout.at) {
-    QUORATE_PROBE("a gateway sends a blocking command anew");
-    start_afresh(request);
-    return sender.advance(&request, now);
+  if (command.timeout.offset != 0 && is_null(reply)) {
+    // A gateway that was stalled may read this null before it reads that the client left amid the wait.
+    Origin::Ending& ending = request.origin->ending;
+    ending.wait_ended |= request.sent()->is_last_look || request.origin->may_have_left();
+    if (ending.wait_ended || now < command.timeout.at) {
+      QUORATE_PROBE("a gateway sends a blocking command anew");
+      start_afresh(request);
+      return sender.advance(&request, now);
+    }
   }
   if (request.writes()) note_write(request, reply);
   if (request.trouble.failures > 0 && request.trouble.since != kNever) {

@@ -86,8 +86,10 @@ struct Command : CommandTraits {
   bool is_ordered() const { return pinned_shard == kNoShard; }
   bool blocks() const { return carrier == Carrier::kBlocking; }
   bool has_expired(Instant now) const { return timeout.is_firm && now >= timeout.at; }
-  // Whether GATEWAY PLACE goes first. Its reply also shows that the node has read the command.
+  // Whether GATEWAY PLACE goes first.
   bool keeps_place() const { return blocks() && slot != kNoSlot; }
+  // Whether it can be sent with the shortest timeout, to get only what its keys hold already.
+  bool has_last_look() const { return keeps_place() && timeout.offset != 0; }
   std::size_t size() const { return preamble.size() + arguments.size(); }
 
   SlotSet slots;  // With `pinned_shard`, those that it is for, if it is not for any that the shard has.

@@ -123,6 +123,7 @@ void encode(const Request& request, const ShardMap& map, Instant now, Duration l
     return write_as_eval(command, writer);
   if (request.poll_number != 0) return write_next_poll(command.arguments, request.poll_number, writer);
   if (command.timeout.offset == 0) return writer.raw(command.arguments);
+  if (request.sent()->is_last_look) return write_with_timeout(command, 0ms, writer);
   write_with_timeout(command, std::min(command.timeout.at, now + longest_block) - now, writer);
 }
 

@@ -101,14 +101,13 @@ void Forwarder::hurry(Origin& origin) {
   origin.ending.patient_until = dialler_.host.now() + kPatienceAfterEndOfInput;
 }
 
-// A node that has yet to read a pop may have an element for it, as it would for a client of its own. A WAIT
-// takes nothing, so it has a moment to be answered.
+// A command that waits for a key goes again, as a last look. A WAIT takes nothing, so it has a moment to be
+// answered.
 void Forwarder::unblock(Origin& origin) {
+  if (origin.ending.unblocked && !origin.ending.gone) return;
   origin.ending.unblocked = true;
   for (DataLink* const link : std::vector(origin.borrowed.blocked)) {
-    const Request& request = *link->in_flight.front();
-    if (origin.ending.gone || (request.command().keeps_place() && link->preamble_replies >= request.hints()))
-      pool_.end_wait(*link);
+    if (origin.ending.gone || link->in_flight.front()->command().has_last_look()) pool_.end_wait(*link);
   }
 }
 

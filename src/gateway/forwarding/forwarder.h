@@ -30,9 +30,11 @@ class Forwarder {
 
   // These must not be called from inside on_answer().
   void end_watch(Origin& origin) { pool_.end_watch(origin); }
-  // The client has closed its end, so it may have given up: what must wait for a shard is soon refused.
+  // The client seems to have given up: what must wait for a shard is soon refused, with all that is behind
+  // it.
   void hurry(Origin& origin);
-  // Ends its blocking commands as if they had timed out.
+  // From now on, a blocking command of its own that would have to wait gets no reply, and cuts the client
+  // off.
   void unblock(Origin& origin);
   // Sends nothing more for it. Each of its requests is still answered, soon. Call it before the origin is
   // freed.

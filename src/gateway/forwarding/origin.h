@@ -4,6 +4,7 @@
 #include "gateway/forwarding/client_order.h"
 #include "gateway/forwarding/large_replies.h"
 #include "gateway/forwarding/written_shards.h"
+#include "os/peer_end.h"
 #include "overload/window.h"
 
 namespace quorate::gateway {
@@ -15,10 +16,17 @@ class Origin {
  public:
   // What the client's end means for its requests.
   struct Ending {
+    // A request was dropped because of that end. Nothing behind it starts, and the client is closed once it
+    // has the replies that it is owed.
+    void cut_at(std::uint64_t ticket) { last_ticket = std::min(last_ticket, ticket); }
+    bool is_cut() const { return last_ticket != UINT64_MAX; }
+    bool forbids(const Command& command) const { return gone || command.ticket > last_ticket; }
+
     Instant patient_until = kNever;  // After this, nothing of its own waits for a shard.
-    bool gone = false;               // Nothing more is sent for it.
-    bool unblocked = false;          // Its blocking commands are to end.
-    bool wait_ended = false;         // One of them has been ended, so no later one starts.
+    std::uint64_t last_ticket = UINT64_MAX;
+    bool gone = false;        // Nothing more is sent for it.
+    bool unblocked = false;   // Its blocking commands get only what is there already.
+    bool wait_ended = false;  // One of them has found that it would have to wait.
   };
   // The private links that it keeps.
   struct Borrowed {
@@ -34,8 +42,8 @@ class Origin {
   static constexpr std::size_t kHotBytes = 640;
   virtual void expect_answer() const {}
   virtual bool has_room_for(std::uint64_t /*ticket*/, std::size_t /*reply_bytes*/) const { return true; }
-  // As Socket::peer_has_closed. It costs a system call.
-  virtual bool has_hung_up(Duration /*idle*/) const { return false; }
+  // It has closed its end, and is not known to read still. Asking costs a system call.
+  virtual bool may_have_left() const { return false; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
   // That write has got OOM. This may give a last word to the requests behind it.

@@ -29,6 +29,7 @@ struct Sent {
   bool understood = false;    // The node has accepted that expectation.
   bool overtaken = false;     // Since it was sent, an earlier request has had to go again.
   bool follows_pace = false;  // The reply to a GATEWAY PACE comes first.
+  bool is_last_look = false;  // It blocks, but its client can wait no longer.
 };
 using Attempt = std::variant<Behind, Waiting, Sent>;
 

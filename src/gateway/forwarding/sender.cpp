@@ -61,7 +61,8 @@ bool Sender::try_send(Request& request, Instant now) {
   if (request.earlier != nullptr) return try_to_follow(request, shard, now);
   if (request.error.reason == resp::Reason::kOverloaded) [[unlikely]]
     pass_on_shedding(request, shard, now);
-  if (request.origin->ending.gone || request.trouble.hopeless || request.command().has_expired(now))
+  if (request.origin->ending.forbids(request.command()) || request.trouble.hopeless ||
+      request.command().has_expired(now))
     return meet(Obstacle::kFinal, request, now);
   if (must_not_run(request, shard)) {
     if (!request.in_doubt() || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request, now), true;
@@ -122,14 +123,11 @@ void Sender::count_death(Request& request) const {
     if ((borrowed.watch_lost || borrowed.watch == nullptr) && !QUORATE_BROKEN("N7_watch")) return true;
   } else if (command.blocks()) {
     // A gateway that was stalled may read a command, or a node's answer, before it reads of its client's end
-    // (N11). A client that closes its end right behind a pop may still read, so that pop has a moment to run.
-    const bool has_waited = request.last_send.happened || request.place != 0;
-    if (request.writes() && !QUORATE_BROKEN("N11_poll") &&
-        origin.has_hung_up(has_waited ? 0ms : kPatienceAfterEndOfInput)) {
-      origin.ending.unblocked = true;
-      return true;
-    }
-    if (origin.ending.unblocked && (origin.ending.wait_ended || has_waited)) return true;
+    // (N11).
+    if (request.writes() && (origin.ending.unblocked || !QUORATE_BROKEN("N11_poll")) &&
+        origin.may_have_left())
+      origin.ending.wait_ended = true;
+    if (origin.ending.wait_ended) return true;
   }
   return (command.pinned_shard != kNoShard && lost_its_slots(command)) || ends_nodes(request) ||
          request.trouble.last_word;
@@ -206,7 +204,7 @@ bool Sender::try_to_follow(Request& request, ShardIndex shard, Instant now) {
   const Sent* const ahead = earlier.sent();
   const Origin& origin = *request.origin;
   if (ahead == nullptr || ahead->overtaken || !ahead->link->shared || earlier.last_send.shard != shard ||
-      request.command().carrier != Command::Carrier::kShared || origin.ending.gone ||
+      request.command().carrier != Command::Carrier::kShared || origin.ending.forbids(request.command()) ||
       request.trouble.hopeless || request.trouble.last_word || request.large_reply.bytes > 0 ||
       ends_nodes(request) || is_backlogged(*ahead->link, request, now) ||
       origin.pace.is_too_far_ahead(request, options_.requests_per_client)) {
@@ -254,6 +252,7 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   const std::size_t named = cancels ? origin.order.cancels.due_before(command.slot, shard, map_).size() : 0;
   request.attempt = Sent{&link, static_cast<std::uint32_t>(named), named > 0 || has_expectation(request),
                          static_cast<std::uint32_t>(link.in_flight.size())};
+  request.sent()->is_last_look = origin.ending.unblocked && command.has_last_look();
   if (command.route != Command::kNoRoute) {
     const std::uint64_t publisher = (std::hash<std::string>()(parts_.dialler.gateway_id) + 2 * origin.id) | 1;
     origin.order.take_turn(command.ticket, link.number(), publisher);
@@ -334,6 +333,9 @@ void Sender::give_up(Request& request, Instant now) {
   const Command& command = request.command();
   Origin& origin = *request.origin;
   pass_on_trouble(request);
+  Origin::Ending& ending = origin.ending;
+  const bool was_to_end = command.blocks() && (ending.unblocked || ending.wait_ended);
+  if (was_to_end || (now >= ending.patient_until && !command.hasty)) ending.cut_at(command.ticket);
   resp::Refusal error =
       request.error.text.empty() ? try_again("The gateway could get no link to the shard") : request.error;
   if (const ShardIndex shard = request.last_send.shard;
@@ -382,9 +384,12 @@ void Sender::settle_as_not_run(Request& request, Instant now) {
                               request.trouble.deaths),
                   now);
   }
-  const bool unblocked = command.blocks() && origin.ending.unblocked;
-  origin.ending.wait_ended |= unblocked && command.keeps_place();
-  if (command.pinned_shard != kNoShard && !unblocked) return settle(request, kShardLostSlots, now);
+  // A null would say that the wait had timed out, and what is behind it may rely on what it waited for.
+  if (command.blocks() && origin.ending.wait_ended) {
+    origin.ending.cut_at(command.ticket);
+    return settle(request, "", now);
+  }
+  if (command.pinned_shard != kNoShard) return settle(request, kShardLostSlots, now);
   settle(request, origin.profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n", now);
 }
 

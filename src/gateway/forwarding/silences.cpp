@@ -18,13 +18,16 @@ void Silences::tend(Instant now) {
 void Silences::check(DataLink& link, Instant now) {
   const Request& first = *link.in_flight.front();
   if (now > first.last_send.at + kLongestHastyWait) answer_hasty_requests(link, now);
-  const bool blocking = first.command().blocks() && !link.shared;
+  const bool blocking = first.command().blocks() && !link.shared && !first.sent()->is_last_look;
   // A node that takes a long request's bytes, or says that it is working through its clients, is not silent.
   const std::size_t unsent = link.unsent_bytes();
   const bool uploading = unsent < std::exchange(link.unsent_seen, unsent) && !link.shared;
   if (uploading || dialler_.is_busy(link.node())) link.served_at = now;
   const Duration silence = now - std::max({link.busy_since, link.heard_at(), link.served_at});
-  if (blocking && first.origin->ending.unblocked && silence > kLastChance) return pool_.end_wait(link);
+  if (blocking && first.origin->ending.unblocked && silence > kLastChance) {
+    first.origin->ending.wait_ended = true;
+    return pool_.end_wait(link);
+  }
   if (blocking && first.command().has_expired(now - kGraceAfterFirmTimeout)) return pool_.end_wait(link);
   const Duration allowed = options_.hold_time + (blocking ? options_.longest_block : 0s);
   const bool endless = blocking && first.command().timeout.offset == 0;

@@ -29,9 +29,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
   void flush() override { release(unreleased()); }
   std::size_t unsent_bytes() const override { return unsent(); }
   bool is_unacknowledged() const override { return os::is_unacknowledged(fd(), kLongSilence); }
-  bool peer_has_closed(Duration idle) const override {
-    return os::peer_has_closed(fd(), std::chrono::milliseconds(to_millis(idle)));
-  }
+  os::PeerEnd peer_end() const override { return os::peer_end(fd()); }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
   std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }
@@ -105,6 +103,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
   void on_end_of_input() override {
     if (user != nullptr) user->on_end_of_input();
   }
+  bool on_reset() override { return user != nullptr && user->on_reset(); }
   void on_tls_failure(std::string_view reason) override { tls_failure_ = reason; }
   void on_broken() override {
     break_off(!tls_failure_.empty() ? "TLS: " + std::string(tls_failure_)

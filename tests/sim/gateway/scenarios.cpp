@@ -129,7 +129,7 @@ void consumer_comes_and_goes_while_its_gateway_is_stalled(Scene& scene) {
   const std::string key = scene.key_in(SlotSet::all());
   Application& gone = scene.connect();
   scene.call(gone, {"BLPOP", key, "0.001"});
-  scene.stall(0, scene.stage.any_scale(300ms, 2s));
+  scene.stall(0, scene.stage.any_scale(120ms, 2s));
   gone.send({"BLPOP", key, "0"});
   scene.pass(scene.stage.any_scale(1ms, 100ms));
   gone.hang_up();

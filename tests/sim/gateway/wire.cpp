@@ -9,12 +9,12 @@ void Wire::join(Wire& left, Wire& right) {
   right.peer_ = &left;
 }
 
-bool Wire::peer_has_closed(Duration idle) const {
+os::PeerEnd Wire::peer_end() const {
   const auto has_come = [&](Arrival::Kind kind) {
     return std::ranges::count(arrivals_, kind, &Arrival::kind) != 0;
   };
-  return has_come(Arrival::Kind::kReset) ||
-         ((ended_ || has_come(Arrival::Kind::kEnd)) && stage_.now() >= data_at_ + idle);
+  if (has_come(Arrival::Kind::kReset)) return os::PeerEnd::kGone;
+  return ended_ || has_come(Arrival::Kind::kEnd) ? os::PeerEnd::kPerhapsGone : os::PeerEnd::kOpen;
 }
 
 void Wire::flush() {
@@ -29,7 +29,6 @@ void Wire::write() {
         splits_writes && stage_.random.chance(0.2) ? 1 + stage_.random.below(left.size()) : left.size();
     peer_->expect({Arrival::Kind::kBytes, std::string(left.substr(0, size))});
     left.remove_prefix(size);
-    data_at_ = peer_->data_at_ = stage_.now();
   }
   output_.clear();
 }

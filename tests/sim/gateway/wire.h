@@ -31,7 +31,7 @@ class Wire final : public gateway::Socket {
   bool is_unacknowledged() const override {
     return stage_.now() < peer_->stalled_until_ && !peer_->arrivals_.empty();
   }
-  bool peer_has_closed(Duration idle) const override;
+  os::PeerEnd peer_end() const override;  // The peer is on another machine.
   void turn_when_written() override {}
   std::size_t backlog_bytes() const override { return input_.size(); }
   std::uint64_t position_after(std::size_t consumed) override { return arrived_ - input_.size() + consumed; }
@@ -69,7 +69,6 @@ class Wire final : public gateway::Socket {
   bool delivering_ = false;
   bool paused_ = false;
   bool ended_ = false;
-  Instant data_at_{};  // When either end last wrote.
 };
 
 }  // namespace quorate::sim::gateways

@@ -12,7 +12,7 @@ struct MuteSocket final : Socket {
   void flush() override {}
   std::size_t unsent_bytes() const override { return 0; }
   bool is_unacknowledged() const override { return false; }
-  bool peer_has_closed(Duration) const override { return false; }
+  os::PeerEnd peer_end() const override { return os::PeerEnd::kOpen; }
   void turn_when_written() override {}
   std::size_t backlog_bytes() const override { return 0; }
   std::uint64_t position_after(std::size_t) override { return 0; }
