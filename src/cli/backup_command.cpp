@@ -37,6 +37,7 @@ struct Settings {
   std::string pattern;
   std::string slots;
   std::vector<std::string> shards;
+  bool force = false;
   bool plan_only = false;
   bool replace = false;
   bool yes = false;
@@ -146,6 +147,7 @@ int restore(const Arguments& arguments, const Settings& settings) {
   if (arguments.given("--until"))
     selection.until = tools::parse_time(settings.until, os::unix_micros() / 1000);
   if (arguments.given("--match")) selection.pattern = settings.pattern;
+  selection.force = settings.force;
   selection.slots = chosen_slots(arguments, settings);
   fmt::print(stderr, "Checking the backup\n");
   tools::Restore restore(settings.job(), selection, settings.replace);
@@ -176,6 +178,8 @@ Action define_restore(Arguments& arguments) {
                      "Put back only the keys that match this pattern, while all others are served");
   arguments.flag("--replace", settings->replace,
                  "Delete the keys that are in those slots, or that match, first");
+  arguments.flag("--force", settings->force,
+                 "Go on even if --match would pause a shard for long, or --until names a time at a standby");
   arguments.flag("--yes", settings->yes, "Do not ask before deleting them");
   arguments.flag("--plan", settings->plan_only, "Only check the backup and show the sizes");
   return [arguments, settings] { return restore(arguments, *settings); };

@@ -1,6 +1,7 @@
 // What a tool needs to be let in by a cluster's nodes.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,8 @@ struct ClusterSecret {
   std::string text;  // If there is no file.
 };
 
+class Client;
+
 // Cheap to copy, and safe to share between threads.
 struct Access {
   // Throws std::runtime_error if a file cannot be used.
@@ -51,6 +54,7 @@ struct Access {
   std::string variable_prefix = "QUORATE_";  // For hints.
   std::vector<std::string> greeting;         // A command that each Client sends after its login, if any.
   ClusterSecret cluster_secret;
+  std::function<void(Client&)> vet;  // If set, it sees each new Client, and throws to refuse that node.
 };
 
 }  // namespace quorate::client

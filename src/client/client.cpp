@@ -43,6 +43,7 @@ Client::Client(const Address& address, const Access& access, Duration timeout)
   constexpr linger kDiscardAtClose{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &kDiscardAtClose, sizeof kDiscardAtClose);
   if (!access.credentials.password().empty()) log_in(access);
+  if (access.vet) access.vet(*this);
   if (!access.greeting.empty()) demand(access.greeting);
 }
 

@@ -14,6 +14,10 @@ const keyspace::Item* used_token(const Executor::Parts& parts, Slot slot, Args a
 bool has_used_token(Executor::Parts& parts, const Transaction& transaction);
 // The flags that stand for what this ONCE would do now: only read, for a repeat.
 Flags flags_of_once(Executor& executor, Slot slot, Args args);
+// A restore replaces the slot's keys that match the pattern, and may thus undo a command whose token stays.
+// Appends entries that note the pattern in each such token.
+void describe_doubted_tokens(const keyspace::Keyspace& db, Slot slot, std::string_view pattern,
+                             std::string& entries);
 
 // On a full shard, a command that may free memory must not be kept from it by its token. This bounds what
 // such tokens take, until they have expired or the shard has room again.

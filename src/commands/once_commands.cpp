@@ -1,8 +1,10 @@
 // ONCE: runs a command and keeps its reply under a token key in the same entry, so that the two are
 // replicated, stored and moved together. The token is a string: kTokenMark, the request's fingerprint, the
-// encoded reply.
+// encoded reply. A bulk string follows for the pattern of each restore that has since changed the slot.
+#include <fmt/core.h>
 #include <xxhash.h>
 
+#include "commands/arguments.h"
 #include "commands/families.h"
 #include "commands/keys/digest.h"
 #include "commands/once.h"
@@ -40,21 +42,52 @@ std::string token_header(const Command& command, Args args) {
   return header;
 }
 
-void repeat(Call& call, const Command& inner, const keyspace::Item& token, std::string_view header) {
-  const std::string_view value = token.type() == keyspace::Type::kString ? keyspace::string_value(token) : "";
-  const std::string_view stored = value.substr(std::min(header.size(), value.size()));
-  std::string_view rest = stored;
-  if (!value.starts_with(kTokenMark) || resp::skip_reply(rest) != resp::ReadStatus::kComplete ||
-      !rest.empty()) {
+struct StoredToken {
+  std::string_view header;
+  std::string_view reply;
+  std::vector<std::string_view> restored;  // The patterns.
+};
+
+std::optional<StoredToken> stored_in(const keyspace::Item& item) {
+  constexpr std::size_t kHeaderSize = kTokenMark.size() + sizeof(XXH128_hash_t);
+  if (!is_once_token(item) || keyspace::string_value(item).size() < kHeaderSize) return std::nullopt;
+  const std::string_view value = keyspace::string_value(item);
+  std::string_view rest = value.substr(kHeaderSize);
+  if (resp::skip_reply(rest) != resp::ReadStatus::kComplete) return std::nullopt;
+  StoredToken token{value.substr(0, kHeaderSize),
+                    value.substr(kHeaderSize, value.size() - kHeaderSize - rest.size())};
+  for (resp::Token pattern; !rest.empty(); token.restored.push_back(pattern.text)) {
+    if (resp::read_token(rest, pattern) != resp::ReadStatus::kComplete || pattern.type != resp::Type::kBulk)
+      return std::nullopt;
+  }
+  return token;
+}
+
+// A script may have written keys of its slot that it did not declare.
+bool may_have_been_undone(const Call& call, const Command& inner, const StoredToken& token) {
+  bool matches = !token.restored.empty() && inner.has(kRunsOthers);
+  for (const std::string_view pattern : token.restored) {
+    call.executor.parts().table.for_each_key(inner, call.args.subspan(kInnerAt), [&](std::string_view key) {
+      matches |= glob_match(pattern, key);
+    });
+  }
+  return matches;
+}
+
+void repeat(Call& call, const Command& inner, const keyspace::Item& item, std::string_view header) {
+  const std::optional<StoredToken> token = stored_in(item);
+  if (!token) {
     return call.fail("WRONGTYPE The token key holds a value that ONCE did not store");
   }
-  if (!value.starts_with(header)) {
+  if (token->header != header) {
     return call.fail("ERR This ONCE token was used with another command or other arguments");
   }
   // The command has run, so no lack of room may put an error in the place of its reply.
   call.reply.set_limit(
-      std::min(call.executor.options().max_reply_bytes, call.reply.limit() + 2 * stored.size()));
-  replay(inner, call.args.subspan(kInnerAt), stored, call.reply);
+      std::min(call.executor.options().max_reply_bytes, call.reply.limit() + 2 * token->reply.size()));
+  if (may_have_been_undone(call, inner, *token))
+    return call.fail("ERR The command ran, but a restore may have undone it");
+  replay(inner, call.args.subspan(kInnerAt), token->reply, call.reply);
 }
 
 // A script counts, since it is refused at its first write if that would grow.
@@ -128,6 +161,26 @@ constexpr Command kOnceCommands[] = {
 
 bool is_once_token(const keyspace::Item& item) {
   return item.type() == keyspace::Type::kString && keyspace::string_value(item).starts_with(kTokenMark);
+}
+
+void describe_doubted_tokens(const keyspace::Keyspace& db, Slot slot, std::string_view pattern,
+                             std::string& entries) {
+  const std::string note = fmt::format("${}\r\n{}\r\n", pattern.size(), pattern);
+  keyspace::EntryWriter out(entries);
+  const keyspace::Keyspace::Visit doubt = [&](const keyspace::Item& item) {
+    const std::optional<StoredToken> token = stored_in(item);
+    if (!token || std::ranges::count(token->restored, pattern) != 0 || glob_match(pattern, item.key()))
+      return;
+    // A token that has no room for the note loses its mark instead, and so refuses every repeat.
+    const std::size_t end = keyspace::string_value(item).size();
+    const bool fits = end + note.size() <= keyspace::kMaxStringSize;
+    ByteWriter operands = out.add(slot, item.key(), keyspace::kWriteString);
+    operands.varint(fits ? end : 0);
+    operands.string(fits ? note : "-");
+  };
+  for (std::uint64_t cursor = db.scan_slot(slot, 0, doubt); cursor != 0;)
+    cursor = db.scan_slot(slot, cursor, doubt);
+  out.close();
 }
 
 bool is_once(const Command& command) { return command.handler == once; }

@@ -32,4 +32,21 @@ std::string without_messages(std::string entries) {
   return entries;
 }
 
+// A blank repeats the effect of a mark, which every release passes over, with keys that fill its length.
+std::string with_blanks_for_messages(std::string entries) {
+  constexpr std::size_t kLongestPadding = 100;  // Its length takes one byte.
+  for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);) {
+    if (!entry->is_of_messages()) continue;
+    std::string blank;
+    begin_entry(blank, kLibrarySlot);
+    while (const std::size_t left = entry->whole.size() - blank.size()) {
+      blank += kMarkEffect;
+      ByteWriter(blank).string(std::string(left >= kLongestPadding + 4 ? kLongestPadding : left - 2, '\0'));
+    }
+    end_entry(blank, 0);
+    std::ranges::copy(blank, entries.begin() + (entry->whole.data() - entries.data()));
+  }
+  return entries;
+}
+
 }  // namespace quorate::keyspace

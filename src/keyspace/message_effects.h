@@ -22,5 +22,7 @@ void describe_dropped_messages(const messaging::Ledger& ledger, const SlotSet& s
 
 // Messages and marks belong to the running cluster, so no backup holds them and no restore brings them back.
 std::string without_messages(std::string entries);
+// For a migration, which counts the stream's bytes: entries that change nothing take the messages' places.
+std::string with_blanks_for_messages(std::string entries);
 
 }  // namespace quorate::keyspace

@@ -29,9 +29,10 @@ class Imports {
   // What one connection has asked for so far.
   struct OfConnection {
     std::optional<Guard> guard;
-    std::optional<SlotClaim> claim;  // Its requests are those of this run.
-    std::string begun;               // The start of entries that take more than one request.
-    bool recorded = false;           // The history says that it restores some keys.
+    std::optional<SlotClaim> claim;      // Its requests are those of this run.
+    std::optional<std::string> pattern;  // That run replaces the keys that match.
+    std::string begun;                   // The start of entries that take more than one request.
+    bool recorded = false;               // The history says that it restores some keys.
   };
 
   bool under_way() const { return count_ > 0; }

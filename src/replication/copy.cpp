@@ -213,8 +213,9 @@ void Copy::begin_snapshot(bool walk) {
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);
-  const log::SnapshotStart start{identity_,       stream_.shard, stream_.history,   stream_.applied,
-                                 commit_to_log(), buffered,      log_index_.spans()};
+  const log::SnapshotStart start{identity_,          stream_.shard,           stream_.history,
+                                 stream_.applied,    commit_to_log(),         buffered,
+                                 log_index_.spans(), stream_.marks.followed()};
   snapshotter_.begin(stored(start), walk);
   tail_.snapshot_began();
 }

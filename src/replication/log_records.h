@@ -137,9 +137,10 @@ struct SnapshotStart {
   Offset commit;
   std::string_view buffered;  // The stream after `applied`.
   std::vector<LogIndex::Span>
-      old_log;  // Where the log before this snapshot has the stream, should that be kept.
+      old_log;            // Where the log before this snapshot has the stream, should that be kept.
+  bool followed = false;  // As the last feed::TimeMark before `applied` says.
 
-  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered, old_log)
+  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered, old_log, followed)
   static constexpr std::size_t kFormat1Fields = 6;
 };
 

@@ -213,3 +213,22 @@ def test_a_restore_of_some_keys_is_in_the_history(make_cluster, folder):
     cluster.run("backup", cluster.address, folder / "backup")
     cluster.run("restore", cluster.address, folder / "backup", "--match", "hold*", "--replace", "--yes")
     wait_until(lambda: "match a pattern (user default" in cluster.run("events", cluster.address).stdout)
+
+
+def test_a_restore_leaves_alone_another_cluster_that_has_taken_an_address(make_cluster, folder):
+    own, other = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
+    assert own.call("SET", "hold", "saved") == other.call("SET", "hold", "another's") == "OK"
+    own.run("backup", own.address, folder / "backup")
+    assert own.call("SET", "hold", "later") == "OK"
+    with waiting_for_its_yes(own, folder / "backup") as restore:
+        old = own.primary()
+        old.kill()
+        heir = own.wait_for_heir(0, old)
+        spare = other.add_node("spare")
+        spare.kill()
+        spare.port = old.port
+        spare.start()
+        wait_until(lambda: spare.call("CLUSTER", "SLOTS"), "the spare to know its cluster")
+    assert [other.primary().call("GET", "hold"), heir.call("GET", "hold")] == ["another's", "saved"], (
+        restore.log()
+    )

@@ -250,3 +250,57 @@ def test_a_moment_whose_writes_a_recovery_dropped_unread_is_refused(make_cluster
     for moment in saved, latest:
         restore(target, backup.folder, moment)
         assert target.call("GETDEL", key) == "kept"
+
+
+def test_the_latest_time_of_slots_that_were_recovered_must_be_named(make_cluster, folder):
+    cluster = make_cluster(shards=3, replicas=0)
+    key, seed = cluster.key(2), cluster.primary(0)
+    with Following(cluster, folder / "backup", address=seed.address) as backup:
+        assert cluster.call("SET", key, "saved") == "OK"
+        backup.wait_saved()
+        cluster.primary(2).restart(empty=True)
+        wait_until(lambda: any(shard["choice"] for shard in (seed.admin("RECOVER") or {}).get("shards", [])))
+        cluster.run("recover", seed.address, "--yes", *cluster.gone())
+        backup.wait_saved()
+    refused = cluster.run(
+        "restore", seed.address, backup.folder, "--shard", 2, "--replace", "--yes", check=False
+    )
+    assert refused.returncode == 1 and "have been recovered" in refused.stderr
+    restore(cluster, backup.folder, spans_in(refused.stderr)[0][1], "--shard", 2)
+    assert cluster.call("GET", key) == "saved"
+
+
+def test_a_time_at_a_standby_is_not_passed_off_as_exact(make_cluster, folder):
+    source, standby, target = (make_cluster(shards=1, replicas=0) for _ in range(3))
+    assert source.call("SET", "hold", 1) == "OK"
+    standby.run("standby", standby.address, "--of", source.address)
+    with Following(standby, folder / "backup") as backup:
+        moment = backup.wait_saved()
+    refused = restore(target, backup.folder, moment, check=False)
+    assert (
+        refused.returncode == 1 and "may lack writes" in refused.stderr and target.call("GET", "hold") is None
+    )
+    assert "may lack writes" in restore(target, backup.folder, moment, "--force").stdout
+    assert target.call("GET", "hold") == "1"
+
+
+def test_a_shard_that_restarts_from_its_snapshot_still_keeps_its_log_for_the_backup(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.primary()
+    with Following(cluster, folder / "backup") as backup:
+        backup.wait_saved()
+        assert backup.terminate() == 0
+        assert node.call("SET", "trip", "then") == node.call("SET", "bulk", random.randbytes(3 << 20)) == "OK"
+        moment = next_moment()
+        assert node.call("SET", "trip", "later") == "OK" and node.call("BGSAVE")
+        wait_until(lambda: b"later" in (node.dir / "snapshot").read_bytes(), "the snapshot")
+        cluster.stop()
+        cluster.start()
+        cluster.wait_healthy()
+        snapshot = (node.dir / "snapshot").stat().st_mtime_ns
+        assert node.call("BGSAVE")
+        wait_until(lambda: (node.dir / "snapshot").stat().st_mtime_ns != snapshot, "another snapshot")
+        backup.start()
+        backup.wait_saved()
+    restore(cluster, backup.folder, moment)
+    assert cluster.call("GET", "trip") == "then"

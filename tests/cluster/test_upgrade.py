@@ -258,3 +258,16 @@ if EARLIER and EARLIER.endswith("0.2.1"):
         highest = lambda: {node["protocol_level"] for node in cluster.nodes[0].admin("STATUS")["nodes"]}  # noqa: E731
         wait_until(lambda: max(highest()) > 2, "the others to hear of the upgraded node")
         assert upgraded.log().count("so this node takes no part") == 1
+
+
+def test_a_half_upgraded_cluster_is_restored_whole_or_not_at_all(cluster, folder):
+    keys, backup = [cluster.key(shard) for shard in range(3)], folder / "backup"
+    assert [cluster.call("SET", key, "saved") for key in keys] == ["OK"] * 3
+    for node in cluster.copies(0):
+        install(cluster, node, NEW)
+    cluster.program = NEW
+    cluster.run("backup", cluster.address, backup)
+    for options, possible in ([], True), (["--match", "*"], min(levels(cluster)) >= 3):
+        assert [cluster.call("SET", key, "later") for key in keys] == ["OK"] * 3
+        cluster.run("restore", cluster.address, backup, "--replace", "--yes", *options, check=possible)
+        assert [cluster.call("GET", key) for key in keys] == ["saved" if possible else "later"] * 3

@@ -109,3 +109,16 @@ def test_a_removal_by_name_among_unequal_scores_arrives_as_the_source_made_it(
         carry(peer, node, "RPUSH", "marks", first)
     migration.finish()
     assert_same([peer], [node], at_least=2)
+
+
+def test_the_stream_of_changes_has_blanks_for_messages(make_cluster):
+    """The tool of 0.2.1, which may be running through an upgrade, takes a message for a flush."""
+    node = make_cluster(shards=1, replicas=0).primary()
+    with node.connect() as feed, node.connect() as subscriber:
+        subscriber.call("SUBSCRIBE", "trips")
+        start = feed.call("QUORATE", "EXPORT", "CHANGES")[4]
+        for length in range(110):
+            node.call("PUBLISH", "trips", "started" + "." * length)
+        _, _, entries, _, end = feed.call("QUORATE", "EXPORT")
+    stream = entries.encode(errors="surrogateescape")
+    assert b"started" not in stream and len(stream) == end - start > 5000

@@ -8,11 +8,13 @@
 #include "base/numbers.h"
 #include "base/protocol.h"
 #include "commands/arguments.h"
+#include "commands/once.h"
 #include "commands/parts.h"
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
 #include "keyspace/library.h"
 #include "keyspace/message_effects.h"
+#include "keyspace/slot_size.h"
 #include "node/clients/paced_export.h"
 #include "node/commands/families.h"
 #include "node/commands/feed_command.h"
@@ -93,7 +95,7 @@ void export_entries(Call& call) {
   call.reply.integer(step == Step::kDone ? 1 : 0);
   call.reply.bulk(replica.view()->slots.text());
   call.reply.bulk(source->has_snapshot() ? keyspace::without_messages(std::move(entries))
-                                         : std::move(entries));
+                                         : keyspace::with_blanks_for_messages(std::move(entries)));
   if (source->has_snapshot()) {
     exporting->replied(client.out().size() - mark);
     if (!call.may_block || step == Step::kDone) return;
@@ -166,7 +168,7 @@ std::optional<SlotSet> read_slots(std::string_view text) try {
   return std::nullopt;
 }
 
-// CLAIM run slots begins each connection of a restore.
+// CLAIM run slots [pattern] begins each connection of a restore.
 void claim_slots(Call& call) {
   const std::optional<RunNumber> run = decoded<RunNumber>(call[3]);
   const std::optional<SlotSet> slots = read_slots(call[4]);
@@ -177,6 +179,7 @@ void claim_slots(Call& call) {
   if (!claims_of(call).allow(claim)) return call.fail(text_of(resp::Reason::kNoRestore));
   grant(call, claim);
   client_of(call).extras().importing.claim = claim;
+  client_of(call).extras().importing.pattern = call.size() == 6 ? std::optional(call[5]) : std::nullopt;
   call.reply.ok();
 }
 
@@ -344,24 +347,34 @@ std::string take_entries(Call& call) {
 
 // KEYS token entries changes keys of slots that are being served, as one request.
 void put_keys(Call& call) {
-  const std::string entries = take_entries(call);
+  std::string entries = take_entries(call);
   if (refuse_if_withheld(call)) return;
   std::bitset<kLibrarySlot + 1> touched;
-  bool served = true, grows = false;
+  bool served = true, puts = false;
+  std::uint64_t freed = 0;
   const bool sound =
-      keyspace::visit_effects(entries, [&](Slot slot, std::string_view, keyspace::EffectCode code) {
+      keyspace::visit_effects(entries, [&](Slot slot, std::string_view key, keyspace::EffectCode code) {
         touched.set(slot);
-        grows |= code != keyspace::kDeleteKey;
+        puts |= code != keyspace::kDeleteKey;
+        const bool replaces =
+            code == keyspace::kDeleteKey || code == keyspace::kPutString || code == keyspace::kPutObject;
+        if (const keyspace::Item* const old = replaces ? call.db.peek(slot, key) : nullptr)
+          freed += keyspace::estimate_bytes(*old);
       });
   for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);)
     served &= owned_slots(call).contains(entry->slot);
   if (!sound) return call.fail(kMalformed);
   if (!served) return call.fail(kNotServed);
-  if (grows && call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
-  if (const auto shortage = call.executor.host().shortage(); grows && shortage)
+  if (puts && entries.size() > freed && call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
+  if (const auto shortage = call.executor.host().shortage(); puts && shortage)
     return call.fail(text_of(*shortage));
   if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
 
+  if (const std::optional<std::string>& pattern = client_of(call).extras().importing.pattern) {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (touched[slot]) describe_doubted_tokens(call.db, slot, *pattern, entries);
+    }
+  }
   execute(call, fmt::format("{}{}{}", kGroupOpening, entries, kGroupClosing));
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
   if (!std::exchange(client_of(call).extras().importing.recorded, true))
@@ -443,7 +456,7 @@ void import(Call& call) {
     return call.fail(text_of(resp::Reason::kNoRestore));
   if (call.size() == 3 && !call.is(2, "open")) return import_entries(call);
   if (call.size() == 3) return open_restore(call);
-  if (call.is(2, "claim") && call.size() == 5) return claim_slots(call);
+  if (call.is(2, "claim") && (call.size() == 5 || call.size() == 6)) return claim_slots(call);
   if (call.is(2, "hold")) return begin_migration(call);
   if (call.is(2, "begin")) return begin_restore(call);
   if (call.is(2, "more") && call.size() == 4) return take_part(call);

@@ -52,7 +52,8 @@ ArchivePart save_shard(const BackupJob& job, const std::vector<Address>& nodes, 
 
 }  // namespace
 
-void back_up(const BackupJob& job, BackupProgress& progress) {
+void back_up(const BackupJob& asked, BackupProgress& progress) {
+  const BackupJob job = bound_to_its_cluster(asked);
   std::vector<Address> nodes = fetch_nodes(job);
   const std::vector<ShardSlots> shards = client::retry_until(
       os::now() + kFailoverPatience, [&] { return fetch_shards(nodes, job.access, SlotSet::all()); }, 200ms);

@@ -23,6 +23,6 @@ struct BackupJob {
 };
 
 // Each shard is saved as of one confirmed position. The folder must be new or empty.
-void back_up(const BackupJob& job, BackupProgress& progress);
+void back_up(const BackupJob& asked, BackupProgress& progress);
 
 }  // namespace quorate::tools

@@ -11,6 +11,7 @@
 #include "commands/arguments.h"
 #include "keyspace/holds.h"
 #include "keyspace/library.h"
+#include "keyspace/pairing.h"
 #include "keyspace/snapshot.h"
 #include "os/processors.h"
 #include "tools/backup/moment.h"
@@ -104,6 +105,34 @@ BackupContents::BackupContents(const BackupJob& job, Selection selection, keyspa
   };
   client::fan_out(parts.size(), examine, job.parallel);
   for (std::optional<Part>& part : parts) parts_.push_back(std::move(*part));
+  if (!moment_.empty()) check_roles();
+}
+
+// A feed vouches only for its own cluster's changes, and a standby may have been far behind its source.
+void BackupContents::check_roles() {
+  SlotSet partial, behind;
+  for (const Part& part : parts_) {
+    for (const auto& [served, library] : part.saved.libraries()) {
+      const auto table = library.find(std::string(keyspace::kPairingsKey));
+      if (table == library.end()) continue;
+      for (const auto& [slots, pairing] : keyspace::pairings_from(table->second).of(served & slots_)) {
+        if (pairing.is_partial()) partial = partial | slots;
+        if (!pairing.is_source()) behind = behind | slots;
+      }
+    }
+  }
+  if (!partial.empty()) {
+    throw std::runtime_error(fmt::format(
+        "at that time slots {:.200} were a standby's, and only partly copied, so nothing was changed",
+        partial.text()));
+  }
+  if (behind.empty()) return;
+  const std::string news = fmt::format(
+      "slots {:.200} were a standby's at that time, and may lack writes that their source had acknowledged",
+      behind.text());
+  if (selection_.until && !forced())
+    throw std::runtime_error(news + ". Nothing was changed. To restore what the standby had, give --force");
+  moment_ += fmt::format("But {}\n", news);
 }
 
 void BackupContents::measure(Part& part) {

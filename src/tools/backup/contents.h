@@ -13,6 +13,7 @@ struct Selection {
   std::optional<SlotSet> slots;        // With none, all that it has.
   std::optional<Millis> until;         // With none, a following backup's latest time.
   std::optional<std::string> pattern;  // As for SCAN.
+  bool force = false;  // The operator accepts a time that is not exact, or a long pause of a shard.
 };
 
 class BackupContents {
@@ -32,6 +33,7 @@ class BackupContents {
   const std::string& moment() const { return moment_; }  // For a following backup, its times in words.
   const std::optional<std::string>& pattern() const { return selection_.pattern; }
   const std::vector<std::string>& keys_in(Slot slot) const { return keys_[slot]; }  // With a pattern. Sorted.
+  bool forced() const { return selection_.force; }
   std::uint64_t expired_keys() const { return expired_keys_; }
   bool has_functions() const;
   // Entries that give scripts and functions to a shard with these slots. It gets every part's, and where
@@ -45,6 +47,7 @@ class BackupContents {
  private:
   std::vector<EntrySource> find_sources(const std::filesystem::path& folder);
   void measure(Part& part);
+  void check_roles();
   // Returns how many of the keys that match have expired.
   std::size_t drop_unwanted(keyspace::Keyspace& scratch, Slot slot) const;
 

@@ -155,7 +155,9 @@ resp::Reply Importer::connect() {
   client_.emplace(primary_.address(), access_, kBackupTimeout);
   resp::Reply opened = open();
   if (claim_.run.empty() || run_in(opened).empty()) return opened;
-  return client_->call({"QUORATE", "IMPORT", "CLAIM", claim_.run, claim_.slots.text()});
+  client::Command command{"QUORATE", "IMPORT", "CLAIM", claim_.run, claim_.slots.text()};
+  if (claim_.pattern) command.push_back(*claim_.pattern);
+  return client_->call(command);
 }
 
 void Importer::hang_up() {

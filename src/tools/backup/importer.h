@@ -28,6 +28,7 @@ struct Overtaken : std::runtime_error {
 struct Claim {
   std::string run;  // The shard's number for it. A node of release 0.3.0 gives none.
   SlotSet slots;
+  std::optional<std::string> pattern;  // If it replaces only the keys that match.
 };
 
 // Repeats an attempt that throws a passing client::Error. One try at a silent node can take all of the

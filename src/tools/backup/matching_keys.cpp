@@ -4,17 +4,27 @@ namespace quorate::tools {
 
 KeyCounts MatchingKeys::survey(KnownPrimary& primary, const client::Access& access, const SlotSet& slots) {
   const auto scan = [&] {
-    slots.for_each([&](Slot slot) { unsaved_[slot].clear(); });
+    slots.for_each([&](Slot slot) {
+      unsaved_[slot].clear();
+      live_bytes_[slot] = 0;
+    });
     try {
       client::Client client(primary.address(), access, kBackupTimeout);
       std::string cursor = "0";
       do {
         resp::Reply reply = client.demand({"SCAN", cursor, "MATCH", *contents_.pattern(), "COUNT", "2000"});
         cursor = reply.elements.at(0).text;
+        std::vector<Slot> weighed;
         for (resp::Reply& key : reply.elements.at(1).elements) {
-          if (const Slot slot = key_slot(key.text); slots.contains(slot))
-            unsaved_[slot].push_back(std::move(key.text));
+          const Slot slot = key_slot(key.text);
+          if (!slots.contains(slot)) continue;
+          client.queue({"MEMORY", "USAGE", key.text});
+          weighed.push_back(slot);
+          unsaved_[slot].push_back(std::move(key.text));
         }
+        // A key that may not be weighed counts as freeing nothing.
+        for (const Slot slot : weighed)
+          live_bytes_[slot] += std::max<std::int64_t>(client.receive().integer, 0);
       } while (cursor != "0");
     } catch (const client::Error&) {
       primary.ask_again();

@@ -21,10 +21,13 @@ class MatchingKeys {
   KeyCounts survey(KnownPrimary& primary, const client::Access& access, const SlotSet& slots);
   // Gives an entry that deletes each of the slot's keys that the backup lacks, and forgets those keys.
   void take_deletions(Slot slot, absl::FunctionRef<void(std::string_view entry)> visit);
+  // The memory that the slot's keys took at the survey.
+  std::uint64_t live_bytes(Slot slot) const { return live_bytes_[slot]; }
 
  private:
   const BackupContents& contents_;
   std::vector<std::vector<std::string>> unsaved_ = decltype(unsaved_)(kSlotCount);
+  std::vector<std::uint64_t> live_bytes_ = std::vector<std::uint64_t>(kSlotCount);
 };
 
 }  // namespace quorate::tools

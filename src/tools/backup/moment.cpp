@@ -110,6 +110,23 @@ std::vector<FollowedBackup::Span> FollowedBackup::spans() const {
   return spans;
 }
 
+// A recovery ends its slots' track, and the next track is of another lineage.
+SlotSet FollowedBackup::recovered_slots() const {
+  std::vector<std::optional<feed::Lineage>> newest(kSlotCount);
+  SlotSet recovered;
+  for (const auto& [share, track] : tracks_) {
+    for (const TrackState::Reach& reach : track.reaches) {
+      bool differs = false;
+      reach.slots.for_each([&](Slot slot) {
+        if (!newest[slot]) newest[slot] = reach.cursor.lineage();
+        differs |= newest[slot] != reach.cursor.lineage();
+      });
+      if (reach.lost && differs) recovered = recovered | reach.slots;
+    }
+  }
+  return recovered;
+}
+
 Millis FollowedBackup::latest() const {
   const std::vector<Span> all = spans();
   if (all.empty()) throw std::runtime_error(describe());
@@ -120,6 +137,13 @@ Millis FollowedBackup::latest() const {
   for (const TrackState& track : last_listed_)
     for_each_end(track,
                  [&](Slot slot, Millis end) { cut_short |= end > reached[slot] && wanted_.contains(slot); });
+  if (!cut_short && (wanted_ - recovered_slots()).empty()) {
+    throw std::runtime_error(
+        fmt::format("those slots have been recovered, so their latest state lacks whatever the recovery "
+                    "lost. Nothing was "
+                    "changed. Give --until with the end of a span, before the recovery or after it. {}",
+                    describe()));
+  }
   if (!cut_short) return all.back().last;
   throw std::runtime_error(fmt::format(
       "a file is missing or damaged, so the backup's latest changes cannot be restored, and nothing "

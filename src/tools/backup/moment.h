@@ -18,14 +18,15 @@ class FollowedBackup {
   // The times that it has for all of the wanted slots, oldest first.
   std::vector<Span> spans() const;
   std::string describe() const;  // That in words, with any damage that it has met.
-  // The end of the last span. Throws std::runtime_error if there is none, or if files have been lost that
-  // would have reached a later time.
+  // The end of the last span. Throws std::runtime_error if there is none, if files have been lost that would
+  // have reached a later time, or if a recovery has since changed all the wanted slots.
   Millis latest() const;
   // They hold every change from before that time, and no other. Throws std::runtime_error unless the time is
   // covered.
   std::vector<EntrySource> sources_at(Millis time) const;
 
  private:
+  SlotSet recovered_slots() const;
   SlotSet uncovered_at(Millis time) const;
 
   const std::filesystem::path folder_;

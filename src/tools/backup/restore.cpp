@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <deque>
+#include <functional>
 
 #include "base/protocol.h"
 #include "client/fan_out.h"
@@ -17,7 +18,11 @@ namespace {
 constexpr int kMaxLoads = 4;
 constexpr std::uint64_t kCountEvery = 64 << 10;  // The threads share their counters.
 constexpr std::size_t kUsualPut = 128 << 10;
-constexpr std::size_t kLargePut = kUsualPut + (1 << 20);
+// A node looks for tokens among all the keys of the slots that one request changes.
+constexpr std::uint64_t kUsualKeysBesideAPut = 20'000;
+// Of memory, for the matching keys of one slot. A node takes up to about a second to build the first.
+constexpr std::uint64_t kLargestBriefPut = 64 << 20;
+constexpr std::uint64_t kLargestPut = 1 << 30;
 
 // One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own. If its
 // user may not ask, it leaves all expiry to the nodes.
@@ -44,7 +49,7 @@ bool waits_for_restores(const Json& status) {
 }  // namespace
 
 Restore::Restore(BackupJob job, Selection selection, bool replace)
-    : job_(std::move(job)),
+    : job_(bound_to_its_cluster(std::move(job))),
       replace_(replace),
       contents_(job_, std::move(selection), std::min(cluster_time(job_), os::unix_micros() / 1000)) {
   for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, slots())) {
@@ -61,10 +66,13 @@ Restore::Restore(BackupJob job, Selection selection, bool replace)
     const std::uint64_t saved = contents_.bytes_in(target.restored);
     target.bytes_now = sizes.bytes();
     if (contents_.pattern()) {
-      // A key that is overwritten or deleted is taken to be of the same size as the saved ones.
-      const KeyCounts& keys = target.keys = matching_.survey(*target.primary, job_.access, target.restored);
-      const std::uint64_t more = keys.added - std::min(keys.added, keys.deleted);
-      target.bytes_after = sizes.bytes() + (more == 0 ? 0 : saved / (keys.added + keys.overwritten) * more);
+      target.keys = matching_.survey(*target.primary, job_.access, target.restored);
+      std::uint64_t replaced = 0;
+      target.restored.for_each([&](Slot slot) { replaced += matching_.live_bytes(slot); });
+      target.bytes_after = sizes.bytes() - std::min(replaced, sizes.bytes()) + saved;
+      for (const Sizes::OfSlot& size : sizes.slots) {
+        if (target.restored.contains(size.slot)) live_keys_[size.slot] = size.keys;
+      }
     } else {
       target.keys.deleted = sizes.keys_in(target.restored);
       target.bytes_after = sizes.bytes() - sizes.bytes_in(target.restored) + saved;
@@ -79,6 +87,7 @@ void Restore::check() {
   if (contents_.pattern() && status.at("protocol_level") < kThirdProtocolLevel)
     throw std::runtime_error(
         "--match needs protocol level 3, so nothing was changed. Upgrade every node first");
+  if (contents_.pattern()) check_slot_sizes();
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
     check(target);
@@ -93,6 +102,18 @@ void Restore::check() {
     if (std::ranges::count(shards, target.shard.slots, &ShardSlots::slots) == 0)
       throw std::runtime_error("the shards have changed since that plan, so nothing was changed");
   }
+}
+
+void Restore::check_slot_sizes() const {
+  slots().for_each([&](Slot slot) {
+    const std::uint64_t bytes = saved_bytes(slot);
+    if (bytes <= (contents_.forced() ? kLargestPut : kLargestBriefPut)) return;
+    throw std::runtime_error(fmt::format(
+        "the keys of slot {0} that match take {1}. They must change at once, which would pause their whole "
+        "shard, "
+        "so nothing was changed. Narrow the pattern, or restore all of that slot with --slots {0}{2}",
+        slot, shown_bytes(bytes), bytes <= kLargestPut ? ", or give --force to accept the pause" : ""));
+  });
 }
 
 void Restore::check(const Target& target) const {
@@ -122,7 +143,7 @@ void Restore::check(const Target& target) const {
 }
 
 Importer Restore::importer_for(const Target& target) const {
-  return {*target.primary, job_.access, {target.run, target.restored}};
+  return {*target.primary, job_.access, {target.run, target.restored, contents_.pattern()}};
 }
 
 void Restore::begin(Target& target) const {
@@ -168,13 +189,24 @@ void Restore::replace_slots(BackupProgress& progress) {
   client::fan_out(targets_.size(), [&](std::size_t index) { end(targets_[index]); });
 }
 
-// A request ends with a slot, so that keys which share a hash tag change together, unless it has grown large.
 void Restore::put_matching_keys(BackupProgress& progress) {
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
     target.keys = matching_.survey(*target.primary, job_.access, target.restored);
     check(target);
   });
+  const auto is_tight = [&](const Target& target) {
+    return !fits(target.bytes_now + contents_.bytes_in(target.restored), target.maxmemory);
+  };
+  // Where room is short, the slots that shrink make it for the others. That takes a second reading.
+  const bool tight = std::ranges::any_of(targets_, is_tight);
+  const auto goes_first = [&](Slot slot) { return tight && matching_.live_bytes(slot) > saved_bytes(slot); };
+  if (tight) put_slots(progress, goes_first);
+  put_slots(progress, std::not_fn(goes_first));
+}
+
+// A request ends with a slot, so that keys which share a hash tag change together.
+void Restore::put_slots(BackupProgress& progress, absl::FunctionRef<bool(Slot)> wanted) {
   std::vector<std::size_t> by_slot(kSlotCount);
   std::deque<Importer> importers;
   std::vector<std::mutex> turns(targets_.size());
@@ -185,27 +217,29 @@ void Restore::put_matching_keys(BackupProgress& progress) {
   for_each_share(progress, [&](const BackupContents::Part& part, const SlotSet& share) {
     std::string request;
     std::optional<Slot> open;
-    const auto send_over = [&](std::size_t bytes) {
-      if (request.size() <= bytes) return;
+    std::uint64_t keys_beside = 0;
+    const auto send = [&] {
+      keys_beside = 0;
+      if (request.empty()) return;
       const std::lock_guard turn(turns[by_slot[*open]]);
       importers[by_slot[*open]].put(request);
       progress.bytes += std::exchange(request, {}).size();
     };
-    const auto add = [&](Slot slot, std::string_view entries, bool ends_key) {
+    const auto add = [&](Slot slot, std::string_view entries, bool /*ends_key*/) {
+      if (!wanted(slot)) return;
       if (open != slot) {
-        send_over(open && by_slot[*open] == by_slot[slot] ? kUsualPut : 0);
+        if (open && (by_slot[*open] != by_slot[slot] || request.size() > kUsualPut ||
+                     keys_beside > kUsualKeysBesideAPut))
+          send();
         open = slot;
-        matching_.take_deletions(slot, [&](std::string_view entry) {
-          request += entry;
-          send_over(kLargePut);
-        });
+        keys_beside += live_keys_[slot];
+        matching_.take_deletions(slot, [&](std::string_view entry) { request += entry; });
       }
       request += entries;
-      if (ends_key) send_over(kLargePut);
     };
     contents_.describe(part, share, add);
     share.for_each([&](Slot slot) { add(slot, {}, true); });  // The backup has nothing of some.
-    send_over(0);
+    send();
   });
 }
 

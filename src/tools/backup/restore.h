@@ -43,7 +43,10 @@ class Restore {
   using ShareTask = absl::FunctionRef<void(const BackupContents::Part&, const SlotSet& share)>;
   void for_each_share(BackupProgress& progress, ShareTask task) const;
   void replace_slots(BackupProgress& progress);
+  void check_slot_sizes() const;
   void put_matching_keys(BackupProgress& progress);
+  void put_slots(BackupProgress& progress, absl::FunctionRef<bool(Slot)> wanted);
+  std::uint64_t saved_bytes(Slot slot) const { return contents_.bytes_in({slot, slot}); }
 
   const BackupJob job_;
   const bool replace_;
@@ -51,6 +54,8 @@ class Restore {
   const BackupContents contents_;
   MatchingKeys matching_{contents_};
   std::vector<Target> targets_;
+  std::vector<std::uint64_t> live_keys_ =
+      std::vector<std::uint64_t>(kSlotCount);  // Whether they match or not.
 };
 
 }  // namespace quorate::tools

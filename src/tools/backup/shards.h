@@ -10,6 +10,10 @@ inline constexpr Duration kBackupTimeout = 30s;
 
 using ShardSlots = client::SlotMap::Shard;
 
+// An address may pass to another cluster's node at any time. The job that this returns connects only to nodes
+// of the cluster that its seed has now, or of none.
+BackupJob bound_to_its_cluster(BackupJob job);
+
 // Asks the first of `nodes` that answers, and then sets `nodes` to all that it lists. Only shards with a live
 // primary are returned, and it throws unless they have the `needed` slots.
 std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access,
