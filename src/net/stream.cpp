@@ -191,7 +191,7 @@ void Stream::take_decrypted(bool succeeded, bool shook_hands) {
   // request until the delayed acknowledgement, 40 ms later.
   if (shook_hands && tls_->established() && in_.empty()) os::set_option(fd(), IPPROTO_TCP, TCP_QUICKACK, 1);
   queue_output();
-  offer_backlog();
+  backlog() > 0 ? offer_backlog() : on_hidden_input();
   if (tls_ && tls_->input_ended()) received({});
 }
 
@@ -265,6 +265,8 @@ void Stream::end_output() {
   }
   ::shutdown(socket_.get(), SHUT_WR);
 }
+
+std::size_t Stream::tls_bytes() const { return tls_ ? tls_->buffer_bytes() : 0; }
 
 std::size_t Stream::unsent() const { return out_.size() - sent_ + (tls_ ? tls_->output().size() : 0); }
 

@@ -64,13 +64,16 @@ class Stream : Watcher {
   // The peer has closed, and I/O threads may have let later input of other streams overtake that news.
   bool end_was_overtaken() const;
 
-  std::size_t buffer_bytes() const { return in_.capacity() + out_.capacity(); }
+  std::size_t buffer_bytes() const { return in_.capacity() + out_.capacity() + tls_bytes(); }
+  std::size_t tls_bytes() const;
   // Makes the loop turn again after each write, for an owner that polls unsent().
   void turn_after_writes() { turn_after_writes_ = true; }
 
  protected:
   // Returns how many bytes it has consumed; the rest is offered again, with whatever follows.
   virtual std::size_t on_input(std::string_view bytes) = 0;
+  // TLS has taken input that gives on_input nothing yet, so buffer_bytes() may have changed.
+  virtual void on_hidden_input() {}
   // A look at what on_input is about to get, while other streams go first.
   virtual void on_preview(std::string_view /*bytes*/) {}
   // The peer will send no more, but may still read.

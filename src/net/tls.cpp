@@ -93,7 +93,11 @@ const BIO_METHOD* TlsSession::wire_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* const made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session");
     BIO_meth_set_read(made, [](BIO* wire, char* into, int room) {
-      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(wire))->input_;
+      TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(wire));
+      std::string_view& input = session.input_;
+      // Between records, OpenSSL is in the state "read header" and asks for a whole one.
+      session.amid_record_ =
+          room != SSL3_RT_HEADER_LENGTH || std::string_view(SSL_rstate_string(session.ssl_)) != "RH";
       BIO_clear_retry_flags(wire);
       if (input.empty()) return BIO_set_retry_read(wire), -1;
       const std::size_t size = input.copy(into, room);
@@ -169,6 +173,13 @@ void TlsSession::discard_output(std::size_t bytes) {
   has_spoken_ |= bytes > 0;
   output_.erase(0, bytes);
   if (output_.empty()) output_.shrink_to_fit();
+}
+
+// OpenSSL keeps a buffer for the largest record from a record's first byte on. A handshake has another for
+// its messages, and its keys.
+std::size_t TlsSession::buffer_bytes() const {
+  constexpr std::size_t kRecordBytes = 20 << 10;
+  return output_.size() + (!established() ? 2 * kRecordBytes : amid_record_ ? kRecordBytes : 0);
 }
 
 TlsContext::TlsContext(TlsFiles files)

@@ -41,6 +41,9 @@ class TlsSession {
   std::string_view output() const { return output_; }
   void discard_output(std::size_t bytes);
 
+  // About how much more memory it holds than an idle session does.
+  std::size_t buffer_bytes() const;
+
  private:
   struct Place {
     std::uint64_t plain = 0;
@@ -51,6 +54,7 @@ class TlsSession {
 
   SSL* ssl_ = nullptr;
   bool has_spoken_ = false;
+  bool amid_record_ = false;
   std::string_view input_;  // Only during decrypt.
   Place taken_;
   std::deque<Place> record_ends_;  // Those that wire_position() has yet to pass.

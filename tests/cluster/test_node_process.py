@@ -25,6 +25,7 @@ def test_flags_outrank_the_environment_which_outranks_the_file(lone, folder):
     lone.settings = {"config": file, "hold_time": "3s"}
     lone.env = {"QUORATE_MAXCLIENTS": "20", "QUORATE_HOLD_TIME": "2s"}
     lone.start()
+    assert "at most" in lone.call("CONFIG", "GET", *["*q*z"] * 20_000)
     shown = lambda: lone.call("CONFIG", "GET", "maxmemory", "maxclients", "hold-*")  # noqa: E731
     assert shown() == ["hold-time", "3000", "maxmemory", str(1 << 30), "maxclients", "20"]
     assert "immutable" in lone.call("CONFIG", "SET", "maxclients", 30, "port", 1)

@@ -14,13 +14,15 @@ std::size_t Client::memory() const {
   return request_bytes() + replies.bytes() + gathered_bytes + keys_to_track.size() +
          (watches ? watches->versions.size() : 0) + (transaction ? transaction->commands.size() : 0) +
          (subscriber ? subscriber->bytes() : 0) +
-         (socket != nullptr ? socket->unsent_bytes() + socket->backlog_bytes() : 0);
+         (socket != nullptr ? socket->unsent_bytes() + socket->backlog_bytes() + socket->hidden_bytes() : 0);
 }
 
 std::size_t Client::on_input(std::string_view bytes) { return clients.read(*this, bytes); }
 
 // A client that still reads, or that closes right behind a batch, wants its requests run whatever befalls the
 // shards. One that leaves after a wait has given up and may try again elsewhere.
+void Client::on_hidden_input() { clients.count(*this); }
+
 void Client::on_end_of_input() {
   constexpr Duration kRightBehind = 100ms;
   const Instant now = clients.parts().dialler.host.now();

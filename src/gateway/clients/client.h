@@ -128,6 +128,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::size_t on_input(std::string_view bytes) override;
   void on_preview() const override { prefetch_bytes(this, sizeof *this); }
   void expect_answer() const override { prefetch_bytes(socket, Socket::kHotBytes); }
+  void on_hidden_input() override;
   void on_end_of_input() override;
   bool on_reset() override;
   void on_broken(std::string_view why) override;

@@ -20,6 +20,8 @@ class SocketUser {
   virtual std::size_t on_input(std::string_view bytes) = 0;
   // on_input() is about to be called, after that of other sockets. It may only prefetch.
   virtual void on_preview() const {}
+  // Input has changed the socket's hidden_bytes(), and nothing else.
+  virtual void on_hidden_input() {}
   // The peer will send no more, but may still read.
   virtual void on_end_of_input() = 0;
   // As net::Stream has it.
@@ -52,6 +54,8 @@ class Socket {
 
   // Input that on_input() has not consumed.
   virtual std::size_t backlog_bytes() const = 0;
+  // The memory that TLS holds for unfinished records and handshakes.
+  virtual std::size_t hidden_bytes() const { return 0; }
   // Places in the input, which count the socket's own bytes. For on_input(): where it stands once that much
   // is consumed.
   virtual std::uint64_t position_after(std::size_t consumed) = 0;

@@ -32,6 +32,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
   os::PeerEnd peer_end() const override { return os::peer_end(fd()); }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
+  std::size_t hidden_bytes() const override { return tls_bytes(); }
   std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }
   std::uint64_t arrived() const override { return Stream::arrived(); }
   void offer_input() override { offer_backlog(); }
@@ -80,6 +81,9 @@ class Sockets::Connection final : public Socket, public net::Stream {
   bool secure = false;  // It is a client with TLS.
 
  private:
+  void on_hidden_input() override {
+    if (user != nullptr) user->on_hidden_input();
+  }
   std::size_t on_input(std::string_view bytes) override {
     answered = true;
     if (user == nullptr) return bytes.size();

@@ -19,6 +19,7 @@ bool Connection::may_forward(const commands::Prepared& request) const {
 std::size_t Connection::on_input(std::string_view bytes) { return dispatcher.on_input(*this, bytes); }
 void Connection::on_preview(std::string_view bytes) { dispatcher.on_preview(*this, bytes); }
 void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }
+void Connection::on_hidden_input() { dispatcher.on_hidden_input(*this); }
 void Connection::on_broken() { dispatcher.on_broken(*this); }
 std::uint64_t Connection::input_end() { return dispatcher.input_end(*this); }
 

@@ -134,6 +134,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   std::size_t on_input(std::string_view bytes) override;
   void on_preview(std::string_view bytes) override;
   void on_end_of_input() override;
+  void on_hidden_input() override;
   void on_broken() override;
 
   bool has_hung_up() const override { return input_ended(); }

@@ -26,6 +26,7 @@ class Dispatcher {
   std::size_t on_input(Connection& client, std::string_view input);
   void on_preview(const Connection& client, std::string_view input);
   void on_end_of_input(Connection& client);
+  void on_hidden_input(Connection& client) { clients_.count(client, 0); }
   void on_broken(Connection& client);
   std::uint64_t input_end(const Connection& client);
   void write_refusal(Connection& client, const serving::Refusal& refusal, bool may_repeat = false);

@@ -37,6 +37,10 @@ constexpr std::pair<std::string_view, std::string_view> kIgnored[] = {
 };
 
 void get(Call& call) {
+  // Each pattern is tried on every setting, while the shard answers nothing else.
+  constexpr std::size_t kMostBytes = 64 << 10;
+  if (call.size() + commands::size_of(call.args) > kMostBytes)
+    return call.fail("ERR CONFIG GET takes 64 KiB of patterns at most");
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
   const auto offer = [&](std::string_view name, std::string_view value) {
