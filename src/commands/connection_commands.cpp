@@ -16,6 +16,7 @@ bool log_in(Call& call, std::string_view name, std::string_view password) {
     return false;
   }
   call.session.password = user->tag_of(password);
+  if (call.session.user != user) Tracker::rights_changed(call.session);
   call.session.user = std::move(user);
   call.session.authenticated = true;
   return true;

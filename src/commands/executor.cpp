@@ -315,7 +315,8 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
     parts.waiters.remove(session);
   }
   if (parts.tracker.has_work()) [[unlikely]] {
-    if (session.tracking && !parts.current.blocked) session.tracking->request_ended(session.in_multi);
+    if (session.tracking && !parts.current.blocked)
+      session.tracking->request_ended(request.command, session.in_multi);
     parts.tracker.collect(parts.messages);
   }
   if (!parts.own_pushes.empty()) [[unlikely]] {
@@ -365,7 +366,7 @@ void Executor::refused(Session& session, const Prepared& request) {
   }
   if (session.blocked) parts_->waiters.remove(session);
   session.listing.reset();
-  if (session.tracking) session.tracking->request_ended(session.in_multi);
+  if (session.tracking) session.tracking->request_ended(request.command, session.in_multi);
 }
 
 Session* Executor::next_woken() { return parts_->waiters.next_woken(parts_->now); }

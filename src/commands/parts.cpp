@@ -78,6 +78,7 @@ void Executor::Parts::close_revoked(Session* own) {
     return true;
   };
   for (Session* session : sessions) {
+    Tracker::rights_changed(*session);
     if (!session->user->erased && (!session->subscriptions || may_listen(*session)) &&
         !tracker.has_lost_its_right(*session))
       continue;

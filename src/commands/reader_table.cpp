@@ -32,6 +32,13 @@ void ReaderTable::add(std::string_view key, std::uint64_t reader,
   bytes_ += bytes_beside_place(key, readers) + (part.capacity() - places) * kBytesPerPlace;
 }
 
+ReaderTable::Readers ReaderTable::find(std::string_view key) const {
+  if (keys_ == 0) return {};
+  const Part& part = parts_[index_of(key)];
+  const auto found = part.find(key);
+  return found != part.end() ? found->second : Readers();
+}
+
 ReaderTable::Readers ReaderTable::take(std::string_view key) {
   if (keys_ == 0) return {};
   Part& part = part_of(key);

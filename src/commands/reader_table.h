@@ -20,6 +20,7 @@ class ReaderTable {
 
   // Readers that have gone are forgotten when their key needs room for another.
   void add(std::string_view key, std::uint64_t reader, absl::FunctionRef<bool(std::uint64_t)> has_gone);
+  Readers find(std::string_view key) const;
   Readers take(std::string_view key);
   // Forgets about a thousandth of the keys, and at least one. It must not be empty.
   void evict_some(absl::FunctionRef<void(const std::string& key, const Readers& readers)> tell);
@@ -33,7 +34,8 @@ class ReaderTable {
   // So many keep the pause short when one of them grows.
   static constexpr std::size_t kParts = 1024;
 
-  Part& part_of(std::string_view key) { return parts_[std::hash<std::string_view>()(key) % kParts]; }
+  static std::size_t index_of(std::string_view key) { return std::hash<std::string_view>()(key) % kParts; }
+  Part& part_of(std::string_view key) { return parts_[index_of(key)]; }
   void uncount(std::string_view key, const Readers& readers);
   void release(Part& part);
 

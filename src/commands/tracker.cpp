@@ -144,7 +144,13 @@ void Tracker::send(const Invalidation& invalidation) {
     }
     std::vector<std::string> visible = invalidation.keys;
     std::erase_if(visible, [&](const std::string& key) { return !users_.may_read(*session.user, key); });
-    if (!visible.empty()) tell(session, visible, writer);
+    // A null covers a key that the client may no longer hear of by name.
+    if (visible.size() < invalidation.keys.size() &&
+        std::exchange(session.tracking->may_hold_hidden_keys, false)) {
+      drop_cache(session);
+    } else if (!visible.empty()) {
+      tell(session, visible, writer);
+    }
   }
 }
 

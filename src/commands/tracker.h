@@ -40,6 +40,10 @@ class Tracker {
   Session* find_recipient(const Session& session, std::uint64_t id) const;
   // Whether it must be closed. A gateway's shared link stays, and none of its reads is tracked any more.
   bool has_lost_its_right(const Session& session) const;
+  // Call it whenever the session's user, or that user's rights, may have changed.
+  static void rights_changed(Session& session) {
+    if (session.tracking) session.tracking->may_hold_hidden_keys = true;
+  }
 
   // While a request or background work runs.
   void command_ended(const Call& call);  // Of a session that tracks.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "commands/arguments.h"
+#include "commands/command.h"
 #include "resp/reply.h"
 
 namespace quorate::commands {
@@ -102,6 +103,7 @@ std::optional<Tracking> Tracking::read(const Tracking* before, resp::Args args, 
   if (!is_word(args[2], "on")) return reply.error(kSyntaxError), std::nullopt;
   Tracking tracking;
   if (before != nullptr) tracking.mode = before->mode;
+  tracking.may_hold_hidden_keys = before != nullptr && before->may_hold_hidden_keys;
   // Prefixes add up, but a request that names none asks for every key.
   if (before != nullptr && std::ranges::any_of(args, [](auto word) { return is_word(word, "prefix"); })) {
     tracking.prefixes = before->prefixes;
@@ -112,15 +114,13 @@ std::optional<Tracking> Tracking::read(const Tracking* before, resp::Args args, 
   return tracking;
 }
 
-void Tracking::answer_caching(Tracking* tracking, std::string_view choice, bool in_multi,
-                              resp::Writer& reply) {
+void Tracking::answer_caching(Tracking* tracking, std::string_view choice, resp::Writer& reply) {
   if (tracking == nullptr) return reply.error("ERR CLIENT CACHING needs tracking mode OPTIN or OPTOUT");
   const bool yes = is_word(choice, "yes");
   if (!yes && !is_word(choice, "no")) return reply.error(kSyntaxError);
   if (tracking->mode != (yes ? Mode::kOptIn : Mode::kOptOut))
     return reply.error("ERR CLIENT CACHING takes YES in tracking mode OPTIN, and NO in OPTOUT");
   tracking->opted = true;
-  tracking->has_just_opted = !in_multi;
   reply.ok();
 }
 
@@ -147,8 +147,8 @@ void Tracking::answer_info(const Tracking* tracking, resp::Writer& reply) {
   reply.bulks(state.prefixes);
 }
 
-void Tracking::request_ended(bool in_multi) {
-  if (!std::exchange(has_just_opted, false) && !in_multi) opted = false;
+void Tracking::request_ended(const Command* command, bool in_multi) {
+  opted = opted && (in_multi || (command != nullptr && command->name.starts_with("client|")));
 }
 
 // The Tracker has a copy of each prefix.

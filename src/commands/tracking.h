@@ -13,6 +13,8 @@
 
 namespace quorate::commands {
 
+struct Command;
+
 // A RESP2 connection gets invalidations as messages of this channel.
 inline constexpr std::string_view kInvalidationChannel = "__redis__:invalidate";
 
@@ -36,7 +38,7 @@ struct Tracking {
   // These take null for a client that does not track, and write any error to `reply`.
   // Gives the state that CLIENT TRACKING asks for.
   static std::optional<Tracking> read(const Tracking* before, resp::Args args, resp::Writer& reply);
-  static void answer_caching(Tracking* tracking, std::string_view choice, bool in_multi, resp::Writer& reply);
+  static void answer_caching(Tracking* tracking, std::string_view choice, resp::Writer& reply);
   static void answer_getredir(const Tracking* tracking, resp::Writer& reply);
   static void answer_info(const Tracking* tracking, resp::Writer& reply);
 
@@ -44,14 +46,15 @@ struct Tracking {
   bool covers_reads() const {
     return mode == Mode::kEveryRead || mode == (opted ? Mode::kOptIn : Mode::kOptOut);
   }
-  // Call it after each request, whether that ran or was refused.
-  void request_ended(bool in_multi);
+  // Call it after each request, whether that ran or was refused. `command` is null if it is unknown.
+  void request_ended(const Command* command, bool in_multi);
   std::size_t bytes() const;
 
   Mode mode = Mode::kOff;
   bool no_loop = false;
   bool opted = false;  // By CLIENT CACHING, for the next command or transaction.
-  bool has_just_opted = false;
+  // Its rights may have shrunk since its cache was last emptied, so it may hold keys that it cannot read.
+  bool may_hold_hidden_keys = false;
   bool redirect_broken = false;
   std::uint64_t redirect = 0;  // The id of the client that gets its invalidations, if another does.
   std::vector<std::string> prefixes;

@@ -17,7 +17,7 @@ void client_tracking(Call& call) {
 }
 
 void client_caching(Call& call) {
-  Tracking::answer_caching(call.session.tracking.get(), call[2], call.session.in_multi, call.reply);
+  Tracking::answer_caching(call.session.tracking.get(), call[2], call.reply);
 }
 
 void client_getredir(Call& call) { Tracking::answer_getredir(call.session.tracking.get(), call.reply); }

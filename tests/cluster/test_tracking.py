@@ -178,6 +178,71 @@ def test_users_stay_apart(make_cluster, entry, connect, track):
     assert isinstance(cache.call("CLIENT", "TRACKING", "on", "BCAST", "REDIRECT", other), Error)
 
 
+@pytest.mark.parametrize(
+    "entry, change", [("node", "rights"), ("node", "login"), ("gateway", "rights")], indirect=["entry"]
+)
+def test_a_broadcast_covers_a_key_that_its_client_may_no_longer_read(make_cluster, entry, connect, change):
+    cluster = make_cluster(shards=1, replicas=0)
+    for user in "shop", "mail":
+        assert cluster.call("ACL", "SETUSER", user, "on", ">secret", f"~{user}:*", "+@all") == "OK"
+    cache = Cache(connect(entry(cluster)))
+    assert cache.call("AUTH", "shop", "secret") == "OK"
+    wait_until(lambda: cache.call("CLIENT", "TRACKING", "on", "BCAST") == "OK", "tracking")
+
+    def hears_of(key):
+        return cluster.call("INCR", key) and key in cache.awaits(key)
+
+    wait_until(lambda: hears_of("shop:0"), "the broadcast to settle")
+    cache.fetch("shop:1")
+    if change == "rights":
+        assert cluster.call("ACL", "SETUSER", "shop", "resetkeys", "~mail:*") == "OK"
+    else:
+        assert cache.call("AUTH", "mail", "secret") == "OK"
+    cluster.call("INCR", "shop:1")
+    assert "shop:1" not in cache.awaits(EVERYTHING)
+    wait_until(lambda: hears_of("mail:1"), "news of the keys that it may read now")
+
+
+FOLLOW = "return redis.call('get', '{t}k')"
+RENEW = "redis.call('get', KEYS[1]) redis.call('incr', KEYS[1]) return redis.call('get', KEYS[1])"
+UNSEEN_READS = {
+    "undeclared": [("EVAL_RO", FOLLOW, 1, "{t}pointer")],
+    "no key": [("EVAL", FOLLOW, 0)],
+    "queued script": [("MULTI",), ("EVAL", FOLLOW, 1, "{t}pointer"), ("EXEC",)],
+    "script's write": [("EVAL", RENEW, 1, "{t}k")],
+    "queued write": [("MULTI",), ("GET", "{t}k"), ("INCR", "{t}k"), ("GET", "{t}k"), ("EXEC",)],
+}
+
+
+def test_every_read_of_a_script_or_transaction_is_tracked(server, track):
+    for name, commands in UNSEEN_READS.items():
+        cache = track(server)
+        assert not any(isinstance(cache.call(*command), Error) for command in commands), name
+        # The request's own invalidations come before this one.
+        cache.fetch("{t}mark")
+        server.call("INCR", "{t}mark")
+        cache.awaits("{t}mark")
+        server.call("INCR", "{t}k")
+        cache.awaits("{t}k")
+
+
+def test_a_caching_choice_lasts_until_a_read(server, track):
+    yes, read = ("CLIENT", "CACHING", "YES"), ("STRLEN", "k")
+    server.call("SET", "k", "a")
+    for commands, reply in [
+        ([("MULTI",), yes, read, ("EXEC",)], ["OK", 1]),
+        ([yes, ("CLIENT", "TRACKINGINFO"), read], 1),
+    ]:
+        cache = track(server, "OPTIN")
+        assert [cache.call(*command) for command in commands][-1] == reply
+        server.call("SET", "k", "b")
+        cache.awaits("k")
+    cache = track(server, "OPTOUT")
+    for command in [("MULTI",), ("CLIENT", "CACHING", "NO"), read]:
+        cache.call(*command)
+    assert cache.call("EXEC") == ["OK", 1]
+
+
 def test_an_invalidation_waits_for_its_write(make_cluster, track, connect):
     cluster = make_cluster(shards=1, **PATIENT)
     cluster.call("SET", "warm-up", 1)

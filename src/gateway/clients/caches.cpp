@@ -54,7 +54,18 @@ void client_tracking(Call& call) {
 }
 
 void client_caching(Call& call) {
-  Tracking::answer_caching(call.client.tracking.get(), call[2], false, call.reply);
+  Client& client = call.client;
+  resp::Buffer answer;
+  resp::Writer writer(answer);
+  Tracking::answer_caching(client.tracking.get(), call[2], writer);
+  const bool refused = answer.view().starts_with('-');
+  if (client.transaction) client.transaction->rejected |= refused;
+  if (!client.transaction || refused) return call.reply.raw(answer.view());
+  // The node only has to put an OK among the replies, and a link always tracks with OPTIN.
+  constexpr std::array<std::string_view, 3> kYes{"CLIENT", "CACHING", "YES"};
+  Call queued = call;
+  queued.args = kYes;
+  enqueue(queued);
 }
 
 void client_getredir(Call& call) { Tracking::answer_getredir(call.client.tracking.get(), call.reply); }
@@ -63,7 +74,7 @@ void client_trackinginfo(Call& call) { Tracking::answer_info(call.client.trackin
 
 constexpr Rule kTrackingRules[] = {
     {"client|tracking", client_tracking, Rule::kAfterOthers},
-    {"client|caching", client_caching},
+    {"client|caching", client_caching, Rule::kQueuesItself},
     {"client|getredir", client_getredir},
     {"client|trackinginfo", client_trackinginfo},
 };
@@ -71,6 +82,10 @@ constexpr Rule kTrackingRules[] = {
 bool may_read_its_keys(const commands::Command& command) {
   return command.has(commands::kRead | commands::kRunsOthers) && !command.has(commands::kChannels) &&
          command.group != commands::Group::kTransactions;
+}
+
+bool runs_script(const commands::Command& command) {
+  return command.has(commands::kRunsOthers) && !command.has(commands::kRunsTransaction);
 }
 
 void take_each_key(std::string& encoded, absl::FunctionRef<void(std::string_view)> take) {
@@ -116,6 +131,7 @@ void Caches::start(Client& client, Tracking tracking, std::shared_ptr<Broadcast>
 void Caches::stop(Client& client) {
   if (!std::exchange(client.tracking, nullptr)) return;
   clients_.erase(client.id);
+  mixed_transactions_.erase(client.id);
   if (const auto broadcast = std::move(client.broadcast)) broadcast->members.erase(client.id);
   client.writer = 0;
   std::string().swap(client.keys_to_track);
@@ -135,8 +151,11 @@ void Caches::write_left_in_doubt(Client& client) {
 }
 
 bool Caches::covers(const Call& call) {
-  if (call.command.has(commands::kRunsTransaction)) return !call.client.keys_to_track.empty();
-  return call.client.tracking->covers_reads() && call.slot != kNoSlot && may_read_its_keys(call.command);
+  if (call.command.has(commands::kRunsTransaction))
+    return !call.client.keys_to_track.empty() || call.client.tracking->opted ||
+           call.client.clients.caches().mixed_transactions_.contains(call.client.id);
+  return call.client.tracking->covers_reads() && may_read_its_keys(call.command) &&
+         (call.slot != kNoSlot || runs_script(call.command));
 }
 
 void Caches::request_ended(Client& client, const Call* call, bool refused) {
@@ -148,8 +167,21 @@ void Caches::request_ended(Client& client, const Call* call, bool refused) {
       client.transaction || client.blocking ? append_bulks(client.keys_to_track, Args(&key, 1)) : note(key);
     });
   }
+  if (call != nullptr && !refused && covers(*call)) note_unseen_reads(*call);
   if (!client.transaction && !client.blocking) take_each_key(client.keys_to_track, note);
-  client.tracking->request_ended(client.transaction != nullptr);
+  if (!client.transaction) mixed_transactions_.erase(client.id);
+  client.tracking->request_ended(call != nullptr ? &call->command : nullptr, client.transaction != nullptr);
+}
+
+// A script may read keys that it has not declared. A script or a transaction may also read a key after it has
+// written it, and that write's invalidation must not end the tracking. So the client hears of its whole slot.
+void Caches::note_unseen_reads(const Call& call) {
+  const Client& client = call.client;
+  if (client.transaction) {
+    if (runs_script(call.command) || client.transaction->writes) mixed_transactions_.insert(client.id);
+  } else if (runs_script(call.command) || mixed_transactions_.contains(client.id)) {
+    remember(entry_for(*client.login, call.slot), client);
+  }
 }
 
 void Caches::wait_ended(Client& client) {
@@ -162,6 +194,10 @@ std::string_view Caches::entry_for(const Login& login, std::string_view key) {
   return entry_.assign(login.name()).append(1, ' ').append(key);
 }
 
+std::string_view Caches::entry_for(const Login& login, Slot slot) {
+  return entry_.assign(login.name()).append(1, '\t').append(std::to_string(slot));
+}
+
 void Caches::remember(std::string_view entry, const Client& client) {
   const std::size_t limit = std::max(most_bytes_, table_.bytes());
   table_.add(entry, client.id, [this](std::uint64_t id) { return !clients_.contains(id); });
@@ -170,24 +206,33 @@ void Caches::remember(std::string_view entry, const Client& client) {
 
 void Caches::evict_some() {
   table_.evict_some([this](std::string_view entry, const auto& readers) {
-    if (!QUORATE_BROKEN("tracking_eviction")) tell(entry.substr(entry.find(' ') + 1), readers);
+    if (QUORATE_BROKEN("tracking_eviction")) return;
+    if (const std::size_t space = entry.find(' '); space != std::string_view::npos)
+      return tell(entry.substr(space + 1), readers);
+    for (const std::uint64_t id : readers) {
+      if (clients_.contains(id)) clients_.at(id)->drop_cache();
+    }
   });
 }
 
 void Caches::take(const Login& login, std::string_view push) {
   const commands::HeardInvalidation heard = commands::read_invalidation(push);
   parts_.dialler.missed_invalidations |= heard.keys.empty();
+  const auto is_writer = [&](std::uint64_t id) {
+    return heard.writer != 0 && clients_.contains(id) && clients_.at(id)->is_writer(heard.writer);
+  };
   for (const std::string& key : heard.keys) {
     const std::string_view entry = entry_for(login, key);
     commands::ReaderTable::Readers readers = table_.take(entry);
-    const auto writer = std::ranges::find_if(readers, [&](std::uint64_t id) {
-      return heard.writer != 0 && clients_.contains(id) && clients_.at(id)->is_writer(heard.writer);
-    });
     // It may keep the key, and the node goes on tracking that for this link.
-    if (writer != readers.end()) {
-      if (!QUORATE_BROKEN("tracking_no_loop")) remember(entry, *clients_.at(*writer));
-      readers.erase(writer);
-    }
+    const auto writer = std::ranges::find_if(readers, is_writer);
+    if (writer != readers.end() && !QUORATE_BROKEN("tracking_no_loop"))
+      remember(entry, *clients_.at(*writer));
+    for (const Slot slot : {key_slot(key), kNoSlot})
+      std::ranges::copy(table_.find(entry_for(login, slot)), std::back_inserter(readers));
+    std::ranges::sort(readers);
+    readers.erase(std::remove_if(readers.begin(), std::unique(readers.begin(), readers.end()), is_writer),
+                  readers.end());
     tell(key, readers);
   }
 }

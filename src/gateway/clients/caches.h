@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,8 +47,10 @@ class Caches {
   static constexpr std::size_t kMostBytes = 128 << 20;
   static constexpr std::ptrdiff_t kMostBroadcastsOfLogin = 8;
 
+  void note_unseen_reads(const Call& call);
   void remember(std::string_view entry, const Client& client);
   std::string_view entry_for(const Login& login, std::string_view key);  // Until the next call.
+  std::string_view entry_for(const Login& login, Slot slot);
   void take(const Login& login, std::string_view push);
   void tell(std::string_view key, const commands::ReaderTable::Readers& readers);
   void evict_some();
@@ -58,8 +61,11 @@ class Caches {
   std::map<std::uint64_t, Client*> clients_;  // Those that track, by id.
   std::vector<std::shared_ptr<Broadcast>> broadcasts_;
   // By a user's name, a space and a key. So a client whose read was denied hears nothing of that key from
-  // another user's link.
+  // another user's link. A name, a tab and a slot stand for all keys of that slot, or with kNoSlot of any.
+  // Such an entry stays when a key changes.
   commands::ReaderTable table_;
+  // The clients whose open transactions have a tracked script, or a tracked read behind a write.
+  std::set<std::uint64_t> mixed_transactions_;
   std::string entry_;
   std::size_t most_bytes_ = kMostBytes;
   std::uint64_t map_version_ = 0;

@@ -98,10 +98,11 @@ using Handler = void (*)(Call& call);
 
 struct Rule {
   enum Flag : std::uint8_t {
-    kAfterOthers = 1 << 0,  // It starts once all that the client sent before is answered.
-    kAlone = 1 << 1,        // What follows starts once it is answered.
-    kQueueable = 1 << 2,    // In a transaction it is sent as it is, since it changes nothing about a link.
-    kSpansSlots = 1 << 3,   // Its keys may be in several slots.
+    kAfterOthers = 1 << 0,   // It starts once all that the client sent before is answered.
+    kAlone = 1 << 1,         // What follows starts once it is answered.
+    kQueueable = 1 << 2,     // In a transaction it is sent as it is, since it changes nothing about a link.
+    kSpansSlots = 1 << 3,    // Its keys may be in several slots.
+    kQueuesItself = 1 << 7,  // Its handler runs inside a transaction too.
     kBarrier = kAfterOthers | kAlone,
   };
 

@@ -151,7 +151,7 @@ void Clients::dispatch(Call& call) {
       return call.fail("ERR This command is not allowed in ONCE");
     }
   }
-  if (client.transaction && !command.has(commands::kUnqueued)) {
+  if (client.transaction && !command.has(commands::kUnqueued) && (rule.flags & Rule::kQueuesItself) == 0) {
     if ((rule.flags & Rule::kQueueable) != 0 && !command.has(commands::kNoMulti) && !call.cross_slot)
       return enqueue(call);
     client.transaction->rejected = true;

@@ -190,7 +190,7 @@ bool Dispatcher::forwards(Connection& client, const Prepared& request, std::stri
 
 // A replica reports no changes, so nothing that its primary has answered may stay in a cache.
 void Dispatcher::note_answered_elsewhere(Connection& client) {
-  if (client.tracking) client.tracking->request_ended(client.in_multi);
+  if (client.tracking) client.tracking->request_ended(nullptr, client.in_multi);
   if (!client.readonly) return;
   client.tracking ? executor_.tracker().drop_cache(client) : executor_.tracker().note_untracked_read();
 }
