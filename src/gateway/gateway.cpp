@@ -13,7 +13,9 @@ Gateway::Gateway(Host& host, Options options, const commands::Table& table)
       directory_(dialler_, map_, random_()),
       logins_(dialler_, map_, directory_),
       forwarder_(dialler_, map_, directory_),
-      clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {}
+      clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {
+  dialler_.real_time = [&host] { return host.now(); };
+}
 
 void Gateway::follow_recovery() {
   dialler_.host.warn("The cluster has been recovered under a new id, which this gateway now follows");

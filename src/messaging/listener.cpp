@@ -59,6 +59,8 @@ void Listener::take(const frame::Started& started, Instant now) {
 void Listener::take(const frame::Noted& noted, Instant now) {
   if (state_ != State::kListening) return;
   silent_since_ = now;
+  // A new name's messages begin here, and covered() must claim none from before.
+  detector_->advance(noted.from);
   note(noted);
 }
 

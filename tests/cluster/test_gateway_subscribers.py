@@ -1,9 +1,10 @@
 """A gateway hears a channel at two nodes, and must make one stream of them with no gap and no repeat."""
 
+import contextlib
 import time
 
 import pytest
-from harness import key_slot, wait_until
+from harness import Error, key_slot, wait_until
 
 
 def home_of(cluster, command):
@@ -75,3 +76,36 @@ def test_a_feed_that_joins_late_does_not_overtake_one_that_lags(make_cluster):
             return True
 
     assert any(lag_for_under_a_second() for _ in range(10))
+
+
+def test_a_node_claims_no_message_from_before_a_subscription(make_cluster):
+    """The gateway would take that link for whole, and drop the message when a slower link brings it."""
+    node = make_cluster(shards=1, replicas=0).primary()
+    with node.connect() as link:
+        link.call("HELLO", 3)
+        link.call("GATEWAY", "HELLO", "test", "LEVEL", 3)
+        link.call("SUBSCRIBE", "{a}")
+        wait_until(lambda: not isinstance(link.call("GATEWAY", "COVERED", "subscribe", "{a}"), Error))
+        for channel in "{a}1", "{a}2", "{a}3":
+            before = link.call("GATEWAY", "COVERED", "subscribe", "{a}")
+            assert node.call("PUBLISH", channel, "early") == 0
+            link.call("SUBSCRIBE", channel)
+            assert link.call("GATEWAY", "COVERED", "subscribe", channel) != before
+
+
+def test_a_new_subscriber_hears_what_was_published_while_its_gateway_and_hub_were_paused(make_cluster):
+    cluster = make_cluster()
+    channel = next(
+        tag for n in range(999) if key_slot(tag := f"{{{n}}}") % 8 == 0 and cluster.shard_of(tag) == 1
+    )
+    gateway, hub, publisher = cluster.add_gateway(), cluster.primary(0), cluster.primary(1)
+    assert gateway.call("SET", channel, 1) == "OK"
+    with gateway.connect() as client:
+        assert client.call("SUBSCRIBE", channel)[0] == "subscribe"
+        gateway.pause()
+        hub.pause()
+        wait_until(lambda: not isinstance(publisher.call("PUBLISH", channel, "first"), Error), "a hub")
+        gateway.resume()
+        publisher.call("PUBLISH", channel, "second")
+        with contextlib.suppress(ConnectionError):  # After a very slow failover.
+            assert client.read()[-1] == "first"

@@ -40,8 +40,8 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   Placement& placement = placed->second;
   const auto [id, age_micros] = take_trailer(elements, count);
   const Instant now = dialler_.host.now();
-  const Message message{id, now - Duration(age_micros), commands::lane_of(channel), count - 1,
-                        std::hash<std::string_view>()(channel)};
+  const Message message{id, dialler_.real_time() - Duration(age_micros), commands::lane_of(channel),
+                        count - 1, std::hash<std::string_view>()(channel)};
   // Below protocol level 3 messages have no places, and only one feed's count.
   if (!id.has_place()) {
     const auto counts = [&](const auto& each) { return each.second.is_whole(entry.lanes); };

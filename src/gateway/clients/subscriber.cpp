@@ -48,7 +48,7 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
   }
   entry->second.command = command_;
   entry->second.awaits_spares_until = now + kWaitForSpares;
-  entry->second.since = now;
+  entry->second.since = dialler_.real_time();
   if (kind != ChannelKind::kShard)
     entry->second.lanes = messaging::lanes_of(name, kind == ChannelKind::kPattern);
   due_ = std::min(due_, deadline_);

@@ -87,7 +87,7 @@ class Subscriber {
   };
   struct Message {
     commands::MessageId id;
-    Instant made_at;  // Or earlier.
+    Instant made_at;  // Or earlier, in real time.
     messaging::Lane lane;
     std::int64_t count;
     std::size_t channel;  // Its hash.
@@ -134,7 +134,7 @@ class Subscriber {
     bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
     std::uint64_t command = 0;        // The one that added it.
     std::size_t bytes = 0;            // As they were counted then.
-    Instant since;
+    Instant since;                    // In real time.
     commands::Lanes begun = 0;  // The client has had a message of these, and so must have all that follow.
     std::array<messaging::GapDetector, commands::kMessageLanes> heard;
     commands::PublisherOrder order{800};  // A node that joined late has not seen the earlier turns.

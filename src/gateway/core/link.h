@@ -78,6 +78,8 @@ struct Dialler {
   void complain(const Address& node, std::string_view fault);
 
   Host& host;
+  // Unlike the host's clock, it counts the gateway's own stalls, as the age of a message does.
+  std::function<Instant()> real_time = [this] { return host.now(); };
   const Options& options;
   Stats& stats;
   const std::string gateway_id;
