@@ -10,6 +10,7 @@ using ProtocolLevel = unsigned;
 inline constexpr ProtocolLevel kFirstProtocolLevel = 1;  // Stored maps may have it, but it is not spoken.
 inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
 inline constexpr ProtocolLevel kThirdProtocolLevel = 3;
+inline constexpr ProtocolLevel kFourthProtocolLevel = 4;
 
 ProtocolLevel highest_protocol_level();  // That this program knows.
 
