@@ -67,13 +67,7 @@ Holds Holds::without_migration(std::string_view token) const {
   return own != nullptr ? of(with_no_migration_of(*own)) : *this;
 }
 
-Holds Holds::after_move(const Holds& source, const SlotSet& moved) const {
-  Holds after = of(with_no_migration_of(moved));
-  for (const Hold& hold : source.holds_) {
-    if (hold.kind == Hold::Kind::kMigration) after = after.with_migration(hold.token, hold.slots & moved);
-  }
-  return after;
-}
+Holds Holds::after_move(const Holds& source, const SlotSet& moved) const { return mirroring(source, moved); }
 
 Holds Holds::mirroring(const Holds& source, const SlotSet& slots) const {
   std::vector<Hold> holds = holds_;

@@ -1,8 +1,9 @@
 // The restores and migrations that a shard has begun and not ended. Their slots hold only part of their keys,
 // and so are not served. The list is a key of the library slot, so that every later primary has it too.
 //
-// A restore's slots do not move. A migration's hold moves with its slots, so the list may name slots that the
-// shard has given away or has yet to get. No slot is in two holds.
+// A hold moves with its slots, so the list may name slots that the shard has given away or has yet to get. No
+// move of a restore's slots begins, but a standby's slots may get such a hold while they move. No slot is in
+// two holds.
 #pragma once
 
 #include <string>

@@ -33,6 +33,12 @@ TEST(Holds, ARestoreKeepsTheHoldOnSlotsThatAreOnTheirWay) {
   EXPECT_EQ(holds.without_migration("1-1").value(), holds.value());
 }
 
+TEST(Holds, ARestoresHoldMovesWithAStandbysSlots) {
+  const Holds stale = Holds().with_restore("1-1", {0, 199}, /*owned=*/{0, 199});
+  const Holds source = Holds().with_restore("1-2", {50, 299}, /*owned=*/{0, 299});
+  EXPECT_EQ(stale.after_move(source, {0, 199}).withheld().restoring.text(), "50-199");
+}
+
 struct ReleasedRestore {
   std::string token;
   SlotSet slots;
