@@ -1,5 +1,7 @@
 #include "keyspace/foreign_entries.h"
 
+#include <fmt/core.h>
+
 #include "base/check.h"
 #include "keyspace/apply.h"
 #include "keyspace/library.h"
@@ -8,13 +10,26 @@
 namespace quorate::keyspace {
 namespace {
 
+constexpr std::size_t kSha1Digits = 40;
+
 bool is_of_a_function(std::string_view key) {
   return std::ranges::any_of(std::array{LibraryKey::kLibrary, LibraryKey::kFunction, LibraryKey::kDeleted},
                              [&](LibraryKey kind) { return key.starts_with(static_cast<char>(kind)); });
 }
 
-// Several shards of the source may share this shard's library. So a function stays while any of them has it.
-// Scripts always stay, since a name never has two bodies.
+bool has_users(std::string_view key, std::string_view value) {
+  return is_of_a_function(key) ||
+         (key.starts_with(static_cast<char>(LibraryKey::kScript)) && value.starts_with(kLoadedScript));
+}
+
+std::string_view value_put_by(std::string_view operands) {
+  ByteReader in(operands);
+  read_deadline(in);
+  return in.string();
+}
+
+// Several shards of the source may share this shard's library. So a function, or a script that was loaded,
+// stays while any of them has it. Other scripts may be evicted at any time.
 class Translation {
  public:
   Translation(Keyspace& data, const SlotSet& slots, std::string& applied)
@@ -38,19 +53,18 @@ class Translation {
 
   void take_library_effect(Slot, std::string_view key, EffectCode code, std::string_view operands) {
     catch_up();
+    const std::string_view value = code == kPutString ? value_put_by(operands) : "";
     if (code == kDropSlot) {
       data_.store().slot(kLibrarySlot).table.for_each([&](const Item* item) {
         if (is_of_a_function(item->key())) release(item->key());
       });
       data_.holds().mirroring(Holds(), slots_).describe(applied_);
     } else if (key == Holds::kKey) {
-      ByteReader in(operands);
-      read_deadline(in);
-      data_.holds().mirroring(Holds(code == kPutString ? in.string() : ""), slots_).describe(applied_);
-    } else if (code == kDeleteKey && is_of_a_function(key)) {
-      release(key);
+      data_.holds().mirroring(Holds(value), slots_).describe(applied_);
+    } else if (is_counted(key) && (code == kDeleteKey || !has_users(key, value))) {
+      if (release(key) && code != kDeleteKey) describe_library_value(key, value, applied_);
     } else if (!key.empty() && concerns_a_key(code) && !is_shards_own(key)) {
-      if (is_of_a_function(key))
+      if (code != kDeleteKey && has_users(key, value))
         describe_library_value(users_key(key), encoded(users_of(key) | slots_), applied_);
       EntryWriter out(applied_);
       out.add(kLibrarySlot, key, code).raw(operands);
@@ -62,16 +76,22 @@ class Translation {
     return static_cast<char>(LibraryKey::kUsers) + std::string(key);
   }
 
+  bool is_counted(std::string_view key) const {
+    return data_.peek(kLibrarySlot, key) != nullptr && has_users(key, library_value(data_.store(), key));
+  }
+
   // A key that did not come by the feed serves all slots.
   SlotSet users_of(std::string_view key) const {
-    if (data_.peek(kLibrarySlot, key) == nullptr) return {};
+    if (!is_counted(key)) return {};
     return decoded<SlotSet>(library_value(data_.store(), users_key(key))).value_or(SlotSet::all());
   }
 
-  void release(std::string_view key) {
+  // Returns whether these slots were its last users.
+  bool release(std::string_view key) {
     const SlotSet left = (users_of(key) & data_.served()) - slots_;
     describe_library_value(users_key(key), left.empty() ? "" : encoded(left), applied_);
     if (left.empty()) describe_library_value(key, "", applied_);
+    return left.empty();
   }
 
   Keyspace& data_;
@@ -81,6 +101,19 @@ class Translation {
 };
 
 }  // namespace
+
+std::vector<std::string> functions_in(const Store& store) {
+  std::vector<std::string> functions;
+  store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+    if (!item->key().starts_with(static_cast<char>(LibraryKey::kFunction))) return;
+    const std::string library =
+        static_cast<char>(LibraryKey::kLibrary) + std::string(library_value(store, item->key()));
+    functions.push_back(
+        fmt::format("{} {}", item->key().substr(1), library_value(store, library).substr(0, kSha1Digits)));
+  });
+  std::ranges::sort(functions);
+  return functions;
+}
 
 bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entries, bool replace,
                    std::string& applied) {

@@ -11,4 +11,7 @@ namespace quorate::keyspace {
 bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entries, bool replace,
                    std::string& applied);
 
+// Each function's name, a space, and the SHA-1 of its library's code. They are sorted.
+std::vector<std::string> functions_in(const Store& store);
+
 }  // namespace quorate::keyspace
