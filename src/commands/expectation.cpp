@@ -26,10 +26,11 @@ void expect(Call& call) {
   const std::size_t left = call.size() - at;
   if (left >= 2 && call.is(at, "scripts")) {
     for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));
-  } else if ((left == 2 || left == 3) && call.is(at, "slots")) {
-    const auto recovery = left == 3 ? call.non_negative(at + 2) : 0;
+  } else if (left >= 2 && left <= 4 && call.is(at, "slots")) {
+    const auto recovery = left >= 3 ? call.non_negative(at + 2) : 0;
     if (!recovery) return;
-    if (left == 3) expectation.recovery = Tenure(*recovery);
+    if (left >= 3) expectation.recovery = Tenure(*recovery);
+    if (left == 4 && !(expectation.replaced = call.non_negative(at + 3))) return;
     try {
       expectation.slots = parse_slots(call[at + 1]);
     } catch (const std::invalid_argument&) {
@@ -75,11 +76,18 @@ bool require_own_shard(const Call& call) {
   return error.empty();
 }
 
+bool require_source(const Call& call, std::optional<Slot> only) {
+  if (call.session.stale_reads || !call.db.is_passive(only)) return true;
+  call.fail(text_of(resp::Reason::kStandbyRead));
+  return false;
+}
+
 std::optional<SlotSet> slots_to_cover(const Call& call, std::optional<Slot> only) {
   if (only && !call.executor.host().stand_in_error(call.session).empty() &&
       !call.executor.host().has_stood_in_for(*only))
     return SlotSet();
   if (!require_own_shard(call)) return std::nullopt;
+  if (!require_source(call, only)) return std::nullopt;
   // One whose request was refused stays until the next tagged request, and must not bear on any other.
   const Expectation* const expected = call.session.expectation.get();
   const bool narrowed = expected != nullptr && expected->in_force && !expected->slots.empty();

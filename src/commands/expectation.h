@@ -18,6 +18,9 @@ bool may_be_too_large(const Call& call);
 void put_off_if_large(const Call& call, std::size_t reply_bytes);
 // False, after an error, if the client takes this node for a shard that is or was down.
 bool require_own_shard(const Call& call);
+// False, after an error, if a standby's keys would pass for current ones. No gate checks that for a command
+// which a replica answers from its own copy.
+bool require_source(const Call& call, std::optional<Slot> only);
 // For a command on all keys, or with `only` on those of one slot: the slots that it is to cover. It replies
 // with an error if the client would take the answer for that of other slots too.
 std::optional<SlotSet> slots_to_cover(const Call& call, std::optional<Slot> only = {});

@@ -26,8 +26,10 @@ struct User;
 // What a gateway takes for granted about the shard that gets one of its tagged requests.
 struct Expectation {
   std::string tag;
-  SlotSet slots;                     // The shard serves them, and a command on all keys covers only them.
-  std::optional<Tenure> recovery;    // Its latest recovery.
+  SlotSet slots;                   // The shard serves them, and a command on all keys covers only them.
+  std::optional<Tenure> recovery;  // Its latest recovery.
+  std::optional<std::uint64_t>
+      replaced;                      // The last replacement of the data before the client's writes (B13).
   std::vector<std::string> scripts;  // It has them.
   std::vector<std::string> fences;   // Tags of writes that must not run after the request.
   Turn turn;                         // Of the messages that it publishes.

@@ -20,14 +20,16 @@ Mirror::Mirror(keyspace::Keyspace& data, Side own, SlotSet slots, Limits limits)
       limits_(limits),
       most_staged_slots_(kMostStagedSlots) {
   cursors_.take(keyspace::cursors_in(data.store()), slots_);
-  unasked_ =
-      cursors_.where(std::logical_not(), slots_) - data.pairings().where(std::mem_fn(&Pairing::halted));
+  // A recovery may have given the shard slots of which its copy has an old cursor, and no keys.
+  const SlotSet behind = data.pairings().where(std::mem_fn(&Pairing::behind), slots_);
+  unasked_ = (cursors_.where(std::logical_not(), slots_) | behind) -
+             data.pairings().where(std::mem_fn(&Pairing::halted));
 }
 
 std::vector<feed::Part> Mirror::places() const {
   std::vector<feed::Part> parts;
   for (const auto& [some, cursor] :
-       cursors_.of(slots_ - data_.pairings().where(std::mem_fn(&Pairing::halted)))) {
+       cursors_.of(slots_ - unasked_ - data_.pairings().where(std::mem_fn(&Pairing::halted)))) {
     if (cursor) parts.push_back({some, cursor});
   }
   return parts;
@@ -84,6 +86,8 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
   for (const auto& [some, before] : cursors_.of(batch.slots))
     advanced_ |=
         !before || before->place != batch.cursor->place || before->lineage() != batch.cursor->lineage();
+  caught_up_ = caught_up_ | data_.pairings().where(std::mem_fn(&Pairing::behind), batch.slots);
+  advanced_ |= !caught_up_.empty();
   cursors_.set(batch.slots, batch.cursor);
   owed_.push_back({sender, {own_, batch.slots, *batch.cursor}});
   return Taken::kWell;
@@ -148,6 +152,7 @@ void Mirror::describe_tables(const SlotSet& incoming) {
   Pairings pairings = data_.pairings();
   pairings.change(cursors_.where([](const auto& cursor) { return cursor.has_value(); }),
                   [](Pairing& slot) { slot.data = Pairing::Data::kPlaced; });
+  pairings.change(std::exchange(caught_up_, {}), [](Pairing& slot) { slot.behind = false; });
   pairings.change(halting_, [](Pairing& slot) { slot.halted = true; });
   if (pairings != data_.pairings()) keyspace::describe(pairings, group_);
 }

@@ -78,6 +78,7 @@ class Mirror {
   std::string group_{kGroupOpening};  // Applied, and not yet in the stream.
   bool advanced_ = false;
   SlotSet halting_;
+  SlotSet caught_up_;  // They were behind.
   std::deque<Owed> owed_;
 };
 

@@ -17,17 +17,27 @@ constexpr Side side_of(ClusterId cluster) { return Side(cluster.value >> 32 << 1
 // Names a promotion. It is also the least fencing token that its source gives.
 using Generation = Strong<struct GenerationTag>;
 
+// A former peer that may not have heard of the forced promotion which ended its role (B14).
+struct Deposed {
+  Side side;
+  Generation by;
+
+  QUORATE_FIELDS(side, by)
+  friend bool operator==(const Deposed&, const Deposed&) = default;
+};
+
 struct Pairing {
   enum class Role : std::uint8_t { kSource, kStopped, kStandby };
   enum class Data : std::uint8_t {
     kPlaced,  // A source's own, or else it goes with a cursor.
-    kFormer,  // A standby's from before it turned round. It has every confirmed write.
+    kFormer,  // A standby's from before it turned round. It has every confirmed write, unless it is behind.
     kPartial,
     kEmptied,  // A standby's, after an operator has given its data up in a recovery.
   };
 
   bool is_source() const { return role == Role::kSource; }
   bool is_standby() const { return role == Role::kStandby; }
+  bool heeds_peer() const { return peer && !peer_retired; }
   bool is_partial() const { return data == Data::kPartial; }
   // What FENCE gives. A promoted slot counts ballots, so that no recovery can raise its tokens by 10^12.
   std::uint64_t token(Epoch epoch, std::uint64_t ballot_number) const {
@@ -45,10 +55,15 @@ struct Pairing {
   std::uint64_t peer_token = 0;  // Roughly the highest fencing token of its peer.
   bool halted = false;  // A standby's. Its source has been recovered, and may lack some of its writes (B9).
   feed::Lineage accepted;  // An operator has set its data aside, so a copy from this lineage may replace it.
-  bool peer_retired = false;  // By quorate unpair. Any other step undoes that.
+  bool peer_retired = false;    // By quorate unpair. Any other step undoes that.
+  feed::Lineage checked_after;  // The last recovery after which its role was checked (B11).
+  bool behind = false;     // A standby's. It was recovered, and may lack confirmed writes until it is copied.
+  Generation replaced;     // What it had promised when it last gave its data up for its peer's (B13).
+  bool has_rival = false;  // It was promoted by force, and has not seen its peer stop since.
+  std::vector<Deposed> deposed;
 
   QUORATE_FIELDS(peer, role, data, promised, generation, handed, handed_at, lift, peer_token, halted,
-                 accepted, peer_retired)
+                 accepted, peer_retired, checked_after, behind, replaced, has_rival, deposed)
   friend bool operator==(const Pairing&, const Pairing&) = default;
 };
 

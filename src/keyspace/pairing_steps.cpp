@@ -8,6 +8,7 @@ namespace {
 using Role = Pairing::Role;
 using Data = Pairing::Data;
 using Kind = Step::Kind;
+using keyspace::Deposed;
 
 constexpr std::uint64_t kTokensWorthNoting = 1'000'000'000;
 
@@ -23,6 +24,38 @@ void follow(Pairing& slot, Generation generation, Data data) {
   slot.generation = generation;
   slot.data = data;
   slot.halted = false;
+  slot.has_rival = false;
+}
+
+void give_up_data(Pairing& slot, const Step& step) {
+  slot.accepted = step.peer_lineage;
+  if (!QUORATE_BROKEN("B13_replaced")) slot.replaced = slot.promised;
+}
+
+// No lift has been above the promise, so fencing tokens do not fall.
+void lead_again(Pairing& slot, Generation generation) {
+  if (generation <= slot.generation || slot.is_partial() || QUORATE_BROKEN("B12_lead")) return;
+  promise(slot, generation);
+  slot.role = slot.promised == generation ? Role::kSource : Role::kStopped;
+  slot.generation = generation;
+  slot.data = Data::kPlaced;
+  slot.halted = slot.behind = false;
+  slot.lift = std::max(slot.lift, slot.promised.value);
+}
+
+// B14: a rival must still be able to learn of the promotion.
+void change_peer(Pairing& slot, Side peer) {
+  if (std::exchange(slot.has_rival, false) && !QUORATE_BROKEN("B14_heir"))
+    slot.deposed.push_back({slot.peer, slot.generation});
+  std::erase_if(slot.deposed, [&](const Deposed& each) { return each.side == peer; });
+  slot.handed = {};
+  slot.peer = peer;
+}
+
+// The latest promotion that this slot can hold against that side.
+Generation generation_against(const Pairing& slot, Side side) {
+  const auto deposed = std::ranges::find(slot.deposed, side, &Deposed::side);
+  return slot.peer == side ? slot.generation : deposed != slot.deposed.end() ? deposed->by : Generation();
 }
 
 std::string_view take(Pairing& slot, const Step& step, const Scene& scene) {
@@ -33,13 +66,15 @@ std::string_view take(Pairing& slot, const Step& step, const Scene& scene) {
     return "Some slots have not been copied yet";
   if (slot.halted && step.kind == Kind::kTake)
     return "Some slots have halted, since the source was recovered";
+  if (slot.behind && step.kind == Kind::kTake) return "Some slots were recovered, and have yet to catch up";
   if (slot.is_standby() && (step.kind == Kind::kTake || QUORATE_BROKEN("B8_handed"))) {
     slot.handed = step.generation;
     slot.handed_at = scene.end;
   }
   slot.role = Role::kSource;
   slot.data = Data::kPlaced;
-  slot.halted = false;
+  slot.halted = slot.behind = false;
+  slot.has_rival = step.kind == Kind::kSeize;
   slot.generation = step.generation;
   slot.lift =
       std::max(slot.token(scene.epoch, scene.ballot_number), step.generation.value) - scene.ballot_number;
@@ -52,15 +87,16 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
   const bool is_paired = slot.peer == step.peer;
   if (!is_paired && step.kind != Kind::kJoin && (step.kind != Kind::kLead || !slot.is_source()))
     return "This cluster is not paired with that one";
-  if (!is_paired && step.kind == Kind::kJoin) {
-    if (!scene.is_empty) return "A new standby must be empty";
+  const bool joins = step.kind == Kind::kJoin && (!is_paired || slot.peer_retired);
+  if (joins && !scene.is_empty) return "A new standby must be empty";
+  if (!is_paired) change_peer(slot, step.peer);
+  if (joins) {
     follow(slot, step.generation, Data::kPartial);
+    give_up_data(slot, step);
   }
   if (step.kind == Kind::kRetire && (!slot.is_source() || slot.promised > step.generation))
     return "A promotion has begun meanwhile";
   slot.peer_retired = step.kind == Kind::kRetire;
-  if (!is_paired) slot.handed = {};
-  slot.peer = step.peer;
   slot.peer_token = std::max(slot.peer_token, step.peer_token);
   if (step.kind == Kind::kStop) {
     if (step.generation < slot.promised) return "Another promotion has overtaken this one";
@@ -70,11 +106,11 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
   if (step.kind == Kind::kTurn && slot.role == Role::kStopped &&
       (slot.generation < step.generation || QUORATE_BROKEN("B8_saved"))) {
     follow(slot, step.generation, Data::kFormer);
-    slot.accepted = step.peer_lineage;
+    give_up_data(slot, step);
   }
   if (step.kind == Kind::kResume && slot.is_standby()) {
     slot.halted = false;
-    slot.accepted = step.peer_lineage;
+    give_up_data(slot, step);
   }
   return step.kind == Kind::kTake || step.kind == Kind::kSeize ? take(slot, step, scene) : "";
 }
@@ -88,11 +124,12 @@ void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side,
           const Report& peer) {
   for (const auto& row : peer.pairings.of(peer.slots & slots)) {
     const Pairing& theirs = row.value;
-    if (theirs.peer != side) continue;
     const SlotSet paired =
         pairings.where([&](const Pairing& own) { return own.peer == peer.side; }, row.slots);
+    pairings.change(paired, [&](Pairing& own) { promise(own, generation_against(theirs, side)); });
+    if (theirs.peer != side) continue;
     pairings.change(paired, [&](Pairing& own) {
-      promise(own, theirs.generation);
+      if (theirs.promised >= own.generation) own.has_rival = false;
       if (peer.token > own.peer_token + kTokensWorthNoting) own.peer_token = peer.token;
     });
     const auto has_handed_over = [&](const Pairing& own) {
@@ -115,11 +152,48 @@ Pairing paired_again(const Pairing& usual, bool is_empty) {
           .generation = usual.generation,
           .lift = usual.promised.value,
           .halted = usual.is_standby() && !is_empty,
-          .peer_retired = usual.peer_retired};
+          .peer_retired = usual.peer_retired,
+          .replaced = usual.replaced,
+          .has_rival = usual.has_rival,
+          .deposed = usual.deposed};
+}
+
+void catch_up_with_cluster(Pairing& slot, const Pairing& usual, bool is_empty) {
+  if (usual.promised < slot.promised) return;
+  if (usual.peer != slot.peer) return void(slot = paired_again(usual, is_empty));
+  if (!usual.is_standby()) lead_again(slot, usual.generation);
+  promise(slot, usual.promised);
+  slot.peer_retired = usual.peer_retired && slot.is_source();
+  slot.replaced = std::max(slot.replaced, usual.replaced);
+  slot.has_rival = usual.has_rival;
+  slot.deposed = usual.deposed;
+}
+
+void catch_up_with_peer(Pairing& slot, const Pairing& theirs) {
+  // A standby's generation is one in which its peer was promoted.
+  if (theirs.is_standby()) lead_again(slot, theirs.generation);
+  // A planned promotion that counted this slot's promise may be about to end.
+  if (!QUORATE_BROKEN("B12_promise")) promise(slot, theirs.promised);
+  // The peer took over with all of this slot's writes, so none has to be set aside.
+  if (slot.role == Role::kStopped && theirs.handed > slot.generation && !QUORATE_BROKEN("B12_follow")) {
+    follow(slot, theirs.handed, Data::kFormer);
+    slot.accepted = theirs.handed_at.lineage();
+    slot.behind = true;
+  }
 }
 
 Generation generation_for(Side own, Side peer, std::uint64_t least) {
   return Generation(least + (least + (own > peer && !QUORATE_BROKEN("B6_parity") ? 1 : 0)) % 2);
+}
+
+// A recovery of the other side's voters, of which this side may not have heard, sets its epochs by the clock.
+// The other side may also have been forced, from much the same knowledge, so the result always rises with the
+// clock.
+Generation forced_generation(Side own, Side peer, std::uint64_t known, std::uint64_t unix_micros) {
+  constexpr std::uint64_t kMargin = 1'000'000'000'000;  // It is above every ballot number.
+  constexpr std::uint64_t kMicrosPerTick = 10'000;
+  const std::uint64_t dated = (known / kMargin + 1) * kMargin + unix_micros / kMicrosPerTick;
+  return generation_for(own, peer, std::max(dated, unix_micros) + kMargin);
 }
 
 }  // namespace quorate::standby

@@ -14,6 +14,8 @@ using keyspace::Side;
 
 // The user as whom each side's nodes log in at the other's.
 inline constexpr std::string_view kPeerUser = "quorate-standby";
+// The user as whom a deposed side can still ask, once it is no longer the peer (B14).
+inline constexpr std::string_view kDeposedUser = "quorate-deposed";
 
 // How to reach the other side.
 struct Contact {
@@ -62,9 +64,11 @@ struct Report {
   std::string trouble;
   feed::Lineage lineage;
   std::vector<Address> own_nodes;  // By which to reach this cluster. Only the primary of slot 0 lists them.
+  SlotSet unchecked;               // A source's that are not served until the other side answers (B11).
+  std::optional<std::vector<std::string>> functions;  // As functions_in gives them. Only a tool gets them.
 
   QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble,
-                 lineage, own_nodes)
+                 lineage, own_nodes, unchecked, functions)
 };
 
 // The standby has committed these slots' changes up to the cursor (B4).
@@ -94,8 +98,15 @@ void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side,
 // B10: the pairing of a slot that a recovery has left with none. `usual` is that of the cluster's other
 // slots.
 Pairing paired_again(const Pairing& usual, bool is_empty);
+// B12: these are for a slot that has served nothing since a recovery, which may have brought back an older
+// pairing. They take again the steps of which its own cluster, or the other side, shows a trace.
+void catch_up_with_cluster(Pairing& slot, const Pairing& usual, bool is_empty);
+void catch_up_with_peer(Pairing& slot, const Pairing& theirs);
 
 // The first generation from `least` on that belongs to that side (B6).
 Generation generation_for(Side own, Side peer, std::uint64_t least);
+// For a promotion without the other side. `known` is the highest token or promise that this side has heard
+// of.
+Generation forced_generation(Side own, Side peer, std::uint64_t known, std::uint64_t unix_micros);
 
 }  // namespace quorate::standby

@@ -163,7 +163,7 @@ void Checkup::check_copy(const Figures& node, Instant now) {
                               ? "cannot write a snapshot, so its log keeps growing"
                               : "");
   const replication::Withheld held = node.leading ? node.data.holds().withheld() : replication::Withheld();
-  const SlotSet& restoring = held.restoring;
+  const SlotSet restoring = held.restoring & node.data.served();
   health_.set("migration", (held.migrating & node.data.served()).empty()
                                ? ""
                                : "refuses its slots until a migration cuts over. If the migration has "
@@ -176,7 +176,7 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("fence", node.leading && node.settings.read_only
                            ? "refuses every write, since read-only is set. quorate unfence lifts that"
                            : "");
-  const bool stopped = node.pair && node.pair->role == "stopped";
+  const bool stopped = node.pair && (node.pair->role == "stopped" || node.pair->unchecked);
   health_.set("promotion", stopped ? node.pair->problem : "");
   health_.set("standby", node.pair && !stopped ? node.pair->problem : "");
   health_.set("shard", shard_trouble(node), Reach::kNode);

@@ -58,6 +58,11 @@ void Gateways::update(const Routing& routing) {
   if (grew && routing.shards.front().primary == routing.self) tell_watchers(">1\r\n$5\r\nnodes\r\n");
 }
 
+void Gateways::tell_of_replacement(std::uint64_t generation) {
+  if (std::exchange(replaced_, generation) < generation)
+    tell_watchers(">2\r\n$8\r\nreplaced\r\n:" + std::to_string(generation) + "\r\n");
+}
+
 // A link may wait long for its turn, and must not pass for one to a node that hangs.
 void Gateways::tell_of_progress(Instant now) {
   if (now < next_progress_) return;

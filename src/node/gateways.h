@@ -23,6 +23,7 @@ class Gateways {
 
   void add_link(std::uint64_t client, std::string gateway, bool watches);
   void update(const cluster::Routing& routing);
+  void tell_of_replacement(std::uint64_t generation);  // If that is news (B13).
   // Of gateways, not links.
   std::size_t count() const;
 
@@ -42,6 +43,7 @@ class Gateways {
   std::size_t links_when_pruned_ = 0;
   std::string last_push_;
   std::size_t nodes_ = 0;
+  std::uint64_t replaced_ = 0;
   Instant next_progress_ = Instant::min();
 };
 

@@ -5,6 +5,7 @@
 
 #include "replication/copy.h"
 #include "replication/host.h"
+#include "replication/standing.h"
 
 namespace quorate::replication {
 
@@ -27,6 +28,7 @@ struct Context {
   void discard_copy(bool free_disk) { copy.discard(CopyId(random.nonzero()), free_disk); }
 
   const Timing& timing() const { return options.timing; }
+  bool doubts_role() const { return !standing.is_vouched_for(view->recovery); }
 
   const NodeId node;
   Options options;  // Only backlog_bytes changes.
@@ -43,6 +45,7 @@ struct Context {
   Position set_aside_at;
   Duration pace{};          // The least time between a primary's rounds.
   std::uint64_t users = 0;  // As ShardCopy::users.
+  Standing standing;
   bool short_of_memory = false;
   feed::Millis time = 0;  // As ShardCopy::set_time.
   Round last_round;       // The last one sealed, in any tenure.

@@ -56,12 +56,13 @@ class LibraryImport {
   virtual void describe(const SlotSet& /*moved*/, std::string& /*entries*/) const {}
 };
 
-// Slots that are not served as usual. The first two sets hold only part of their keys.
+// Slots that are not served as usual. The first two sets hold only part of their keys. Each may include slots
+// that the shard does not own.
 struct Withheld {
-  SlotSet restoring;  // They are not moved either.
-  SlotSet migrating;  // They may include slots that the shard does not own, and so may the next two.
-  SlotSet passive;    // They are a standby's, or have stopped for a promotion.
-  SlotSet uncopied;   // Those of them that hold no state of their source's.
+  SlotSet restoring;  // No move of them begins.
+  SlotSet migrating;
+  SlotSet passive;   // They are a standby's, or have stopped for a promotion.
+  SlotSet uncopied;  // Those of them that hold no state of their source's.
 };
 
 // Whether a request for that slot, or with none for all that are `owned`, concerns any of `slots`.

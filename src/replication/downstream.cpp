@@ -94,7 +94,9 @@ Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, 
 }
 
 void Downstream::nudge(Instant now) {
-  if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = commit()});
+  if (has_room())
+    wire::send(context_->host, link_,
+               wire::Batch{.commit = commit(), .doubts_role = context_->doubts_role()});
   sent_at_ = now;
 }
 
@@ -119,7 +121,7 @@ std::size_t Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::s
     if (from_disk) QUORATE_PROBE("stream_sent_from_the_log");
     sent_ = sent_ + bytes.size();
     left -= bytes.size();
-    wire::Batch batch{.commit = commit(), .sync = sync_due()};
+    wire::Batch batch{.commit = commit(), .sync = sync_due(), .doubts_role = context_->doubts_role()};
     if (sent_ >= rounds.sealed_end()) {
       batch.ack_after = context_->view->ack_after;
       batch.urgent = rounds.last_urgent() > sent_round_;

@@ -54,7 +54,8 @@ std::optional<Frame> Reader::begin_batch(std::string_view& bytes, std::size_t si
 }
 
 Batch Reader::continue_batch(std::string_view& bytes) {
-  Batch part = bytes.size() < missing_ ? Batch{.commit = batch_.commit} : batch_;
+  Batch part =
+      bytes.size() < missing_ ? Batch{.commit = batch_.commit, .doubts_role = batch_.doubts_role} : batch_;
   part.bytes = bytes.substr(0, missing_);
   bytes.remove_prefix(part.bytes.size());
   missing_ -= part.bytes.size();

@@ -60,9 +60,10 @@ struct Batch {
   bool urgent = false;     // Acknowledge it at once, and not along with a sync that is under way.
   bool leisurely = false;  // Another will come soon, and the end of a sync may wait for that.
   bool may_compact = true;
+  bool doubts_role = false;  // The primary does not vouch for its slots' role in a pair of clusters (B11).
   std::string_view bytes;
 
-  QUORATE_FIELDS(round, commit, sync, ack_after, urgent, leisurely, may_compact)
+  QUORATE_FIELDS(round, commit, sync, ack_after, urgent, leisurely, may_compact, doubts_role)
 };
 
 // Part of a piece of a snapshot, stamped with the end of the stream sent so far.

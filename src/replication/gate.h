@@ -14,6 +14,7 @@ enum class Gate {
   kMigrating,     // The same, for a slot that a migration holds.
   kStandby,       // The same, for a slot of a standby, or one that has stopped for a promotion.
   kUncopied,      // A read of a standby's slot that holds no state of its source's.
+  kUnchecked,     // It would be open, but the slot's standby may have been promoted (B11).
 };
 
 }  // namespace quorate::replication

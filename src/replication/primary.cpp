@@ -65,16 +65,21 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
   if (outbound_ && outbound_->stops(slot)) return Gate::kWait;
   const Gate gate = admits(write, now);
   if (write && gate == Gate::kOpen && context_.copy.end() > write_limit_) return Gate::kWait;
-  const Withheld* withheld = context_.copy.stream().dataset.withheld();
-  if (gate != Gate::kOpen || withheld == nullptr) return gate;
-  const bool passive = touches(withheld->passive, slot, context_.view->slots);
-  if (passive && write) return Gate::kStandby;
-  if (touches(withheld->uncopied, slot, context_.view->slots)) return Gate::kUncopied;
-  if (slot ? withheld->restoring.contains(*slot) : !withheld->restoring.empty()) return Gate::kRestoring;
-  const SlotSet& migrating = withheld->migrating;
-  return (slot ? migrating.contains(*slot) : !(migrating & context_.view->slots).empty()) ? Gate::kMigrating
-         : passive                                                                        ? Gate::kStandby
-                                                                                          : Gate::kOpen;
+  if (gate != Gate::kOpen) return gate;
+  const auto concerns = [&](const SlotSet& slots) {
+    return !slots.empty() && touches(slots, slot, context_.view->slots);
+  };
+  const Withheld* const withheld = context_.copy.stream().dataset.withheld();
+  const bool passive = concerns(context_.standing.ended) || (withheld && concerns(withheld->passive));
+  const Gate role = passive                                 ? Gate::kStandby
+                    : concerns(context_.standing.unchecked) ? Gate::kUnchecked
+                                                            : Gate::kOpen;
+  if (withheld == nullptr || (write && role != Gate::kOpen)) return role;
+  if (concerns(withheld->uncopied)) return Gate::kUncopied;
+  if (slot == kLibrarySlot) return role;
+  return concerns(withheld->restoring)   ? Gate::kRestoring
+         : concerns(withheld->migrating) ? Gate::kMigrating
+                                         : role;
 }
 
 Gate Primary::admits(bool write, Instant now) const {
@@ -290,10 +295,11 @@ Instant Primary::move_slots(Instant now) {
   const bool takes_slots =
       may_write && (!view.lacks_full_copies() || QUORATE_BROKEN("L6_moves")) && shortage_ == Shortage::kNone;
   if (inbound_ && !inbound_->turn(takes_slots, now)) close_inbound();
-  // The target would serve a partly restored slot.
+  // A restore must end where it began, and the target would not share a doubt of the slots' role.
   const Withheld* withheld = context_.copy.stream().dataset.withheld();
   if (view.outgoing && view.outgoing->target && !outbound_ &&
-      (!withheld || (withheld->restoring & view.outgoing->slots).empty())) {
+      (!withheld || (withheld->restoring & view.outgoing->slots).empty()) &&
+      ((context_.standing.unchecked | context_.standing.ended) & view.outgoing->slots).empty()) {
     outbound_.emplace(context_, rounds_, *view.outgoing, begin_export(view.outgoing->slots), now);
   }
   return outbound_ ? outbound_->turn(now) : kNever;

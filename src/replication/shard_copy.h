@@ -13,6 +13,7 @@
 #include "replication/gate.h"
 #include "replication/host.h"
 #include "replication/options.h"
+#include "replication/standing.h"
 #include "replication/stats.h"
 
 namespace quorate::feed {
@@ -102,6 +103,11 @@ class ShardCopy {
   void set_users(std::uint64_t digest);
   // Those that only copies with this one's users, or later ones, can serve from now on. None unless leading.
   SlotSet slots_with_own_users() const;
+
+  // ---- A pair of clusters ----
+
+  // A follower takes it from its primary's batches. At a primary, the caller sets it.
+  Standing& standing();
 
   // ---- Stopping ----
 

@@ -91,6 +91,8 @@ enum class Reason : std::uint8_t {
   kStandbyRead,
   kUncopied,
   kNothingWritten,
+  kRoleUnchecked,
+  kWritesReplaced,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -256,6 +258,11 @@ inline constexpr RefusalRow kRefusals[] = {
      "TRYAGAIN This standby has yet to copy that from its source"},
     {kNothingWritten, kRequest, Ran::kNo, Remedy::kNone,
      "ERR This connection has written nothing; send WAITSTANDBY on the connection that wrote"},
+    {kRoleUnchecked, kKeys, Ran::kNo, Remedy::kRetry,
+     "TRYAGAIN This source has yet to hear that its standby was not promoted; see quorate status"},
+    {kWritesReplaced, kRequest, Ran::kMaybe, Remedy::kNone,
+     "INDOUBT This cluster's data was replaced by the other cluster's after this connection wrote, so its "
+     "unconfirmed writes may be lost"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

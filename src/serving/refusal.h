@@ -20,6 +20,7 @@ struct Need {
   bool may_be_stale = false;      // If it only reads, it may run on a standby.
   bool in_any_role = false;       // It neither shows nor changes a key, so a standby runs it too.
   bool spans_slots = false;       // It has no slot, and must not overtake a refusal for any.
+  bool counts_keys = false;       // It may run during a restore, but its answer would be old at a standby.
 };
 
 struct Refusal {

@@ -106,6 +106,7 @@ Reason Router::reason(Gate gate, const Need& need) const {
   if (gate == Gate::kMigrating) return Reason::kMigrating;
   if (gate == Gate::kStandby) return need.write ? Reason::kStandbyWrite : Reason::kStandbyRead;
   if (gate == Gate::kUncopied) return need.may_be_stale ? Reason::kUncopied : Reason::kStandbyRead;
+  if (gate == Gate::kUnchecked) return Reason::kRoleUnchecked;
   if (gate == Gate::kWait) return Reason::kUnconfirmed;
   if (!shown_.cluster) return Reason::kNoCluster;
   const Shard* const shard = owner(need.slot);

@@ -71,7 +71,8 @@ class Service {
   static bool is_exempt(const Need& need, replication::Gate gate) {
     using enum replication::Gate;
     const bool shows_no_key = need.during_restore || need.in_any_role;
-    if (gate == kStandby) return need.write ? need.in_any_role : shows_no_key || need.may_be_stale;
+    const bool may_be_old = need.may_be_stale || (shows_no_key && !need.counts_keys);
+    if (gate == kStandby || gate == kUnchecked) return need.write ? need.in_any_role : may_be_old;
     if (gate == kMigrating) return shows_no_key || need.of_migration;
     return (gate == kRestoring || gate == kUncopied) && shows_no_key;
   }

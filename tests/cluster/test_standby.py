@@ -6,19 +6,9 @@ import pytest
 from fare_holds import FareHolds
 from harness import wait_until
 from harness.certificates import make_certificates
+from pairs import FOREVER, attach, stale
 
 LIBRARY = "#!lua name=fares\nredis.register_function('fare', function() return 7 end)"
-FOREVER = 60_000
-
-
-def attach(standby, source, *more):
-    return standby.run("standby", standby.address, "--of", source.address, *more)
-
-
-def stale(server, *command):
-    with server.connect() as connection:
-        assert connection.call("STALEREADS") == "OK"
-        return connection.call(*command)
 
 
 def role(cluster):
@@ -79,10 +69,10 @@ def test_a_stale_read_deletes_no_key(pair):
         assert connection.call("SET", "hold", "1", "PX", 1500)
         assert connection.call("WAITSTANDBY", FOREVER) == 1
     source.kill()
-    keys = standby.primary().call("DBSIZE")
+    keys = stale(standby.primary(), "DBSIZE")
     wait_until(lambda: stale(standby.primary(), "GET", "hold") is None, "the deadline")
     assert stale(standby.primary(), "KEYS", "*") == []
-    assert standby.primary().call("DBSIZE") == keys
+    assert stale(standby.primary(), "DBSIZE") == keys
 
 
 @pytest.mark.parametrize("through", ["node", "gateway"])

@@ -15,7 +15,8 @@ def test_a_standby_passes_the_epoch_of_a_recovery_that_it_never_heard_of(make_cl
         wait_until(lambda: standby.nodes[0].info().get("standby_role") == "stopped", "the old source to stop")
     standby.run("standby", standby.address, "--of", source.address, "--set-aside", folder / "aside")
     _, first = source.call("FENCE", "a")
-    standby.kill()
+    # The standby still tells the recovered source that it was not promoted, but can no longer hear from it.
+    source.run("user", source.address, "quorate-standby", "--delete")
     survivor, *lost = source.nodes
     source.kill(lost)
 
@@ -27,7 +28,7 @@ def test_a_standby_passes_the_epoch_of_a_recovery_that_it_never_heard_of(make_cl
     token = wait_until(recovered, "an epoch by the clock")
     assert token > first
     source.kill()
-    standby.start()
+    standby.nodes[0].restart()
     wait_until(lambda: standby.nodes[0].info().get("standby_role"), "the standby to lead its shard")
     standby.run("promote", standby.address, "--source-gone", "--yes")
     assert standby.call("FENCE", "a")[1] > token

@@ -6,6 +6,7 @@ from itertools import product
 
 from fare_holds import RIDERS, FareHolds
 from harness import wait_until
+from pairs import stale
 
 
 def fail_over(cluster):
@@ -44,7 +45,10 @@ def test_confirmed_holds_outlive_faults_and_the_loss_of_a_region(make_cluster, f
         for node in source.nodes:
             node.resume()
     load.check(reader, load.confirmed)
-    wait_until(lambda: all(writer.call("GET", key) is not None for key in "abcd"), "the old source to stop")
+    wait_until(
+        lambda: all(str(writer.call("GET", key)).startswith("STANDBY") for key in "abcd"),
+        "the old source to stop",
+    )
     source.wait_healthy()
     with FareHolds(reader) as later:
         source.run("standby", source.address, "--of", standby.address, "--set-aside", folder / "aside")
@@ -78,7 +82,7 @@ def test_a_standby_that_has_lost_its_place_is_copied_again(make_cluster):
         wait_until(is_confirming, "the new copy")
     for node in standby.nodes:
         node.wait_logged("copied from the source again")
-    assert reader.call("DBSIZE") == 3 * RIDERS + 1
+    assert stale(reader, "DBSIZE") == 3 * RIDERS + 1
 
 
 def test_interrupted_promotions_leave_at_most_one_writer(make_cluster):

@@ -2,26 +2,7 @@
 
 import pytest
 from harness import wait_until
-
-FOREVER = 60_000
-
-
-def attach(standby, source, *more, **options):
-    return standby.run("standby", standby.address, "--of", source.address, *more, **options)
-
-
-def confirm(source, *command):
-    with source.primary(source.shard_of(command[1])).connect(timeout=90) as connection:
-        assert connection.call(*command) and connection.call("WAITSTANDBY", FOREVER) == 1
-
-
-def stale(node, *command):
-    with node.connect() as connection:
-        return connection.pipeline([("STALEREADS",), command])[1]
-
-
-def await_problem(cluster, words):
-    wait_until(lambda: words in cluster.run("status", cluster.address, check=False).stdout, words)
+from pairs import FOREVER, attach, await_problem, confirm, stale
 
 
 def recover_shard_0_empty(cluster):

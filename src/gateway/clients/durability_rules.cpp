@@ -44,6 +44,10 @@ std::optional<Instant> deadline_of(const Call& call) {
   return *millis == 0 || *millis > kForeverMillis ? kNever : call.now + std::chrono::milliseconds(*millis);
 }
 
+bool tells_of_replacement(std::string_view part) {
+  return part.starts_with('-') && resp::reason_of(part) == resp::Reason::kWritesReplaced;
+}
+
 // Returns false if the shards are to be asked again. One that changes its primary answers early.
 bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   Client& client = call.client;
@@ -51,8 +55,13 @@ bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   const auto is_unserved = [](std::string_view part) {
     return part.starts_with('-') && resp::worth_retrying(part.substr(1, part.size() - 3));
   };
-  if (awaited_by(call) == WrittenShards::kAtStandby && std::ranges::any_of(parts, is_unserved))
-    return call.reply.integer(0), true;
+  const bool for_standby = awaited_by(call) == WrittenShards::kAtStandby;
+  if (for_standby && std::ranges::any_of(parts, tells_of_replacement)) {
+    client.written_shards.settle_standby();
+    client.written_shards.note_doubt();
+    return call.fail(text_of(resp::Reason::kWritesReplaced)), true;
+  }
+  if (for_standby && std::ranges::any_of(parts, is_unserved)) return call.reply.integer(0), true;
   if (write_first_error(parts, false, call.reply)) return true;
   const Counts wanted = wanted_by(call);
   Counts least(wanted.size(), INT64_MAX);
@@ -61,8 +70,11 @@ bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
   bool enough = true;
   for (std::size_t i = 0; i < least.size(); ++i) enough &= least[i] >= wanted[i];
   if (client.doubted) client.written_shards.note_doubt();
-  const bool lost = client.written_shards.tell_of_loss(call.parts.map) ||
-                    (awaited_by(call) == WrittenShards::kAtStandby && client.written_shards.doubted());
+  const bool is_given_up = for_standby && client.written_shards.is_lost_to_standby(call.parts.map);
+  if (is_given_up) client.written_shards.note_doubt();
+  if (is_given_up || (for_standby && enough)) client.written_shards.settle_standby();
+  const bool lost =
+      client.written_shards.tell_of_loss(call.parts.map) || (for_standby && client.written_shards.doubted());
   if (std::exchange(client.doubted, false) || lost) {
     std::ranges::fill(least, 0);
   } else if (!enough && call.now < deadline && !client.input_ended) {
@@ -92,6 +104,8 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
     request.slots = map.slots_of(shard);
     request.recovery = map[shard].recovery;
     request.expectation = {"SLOTS", request.slots.text(), std::to_string(*request.recovery)};
+    if (awaited_by(call) == WrittenShards::kAtStandby && call.parts.dialler.level >= kFourthProtocolLevel)
+      request.expectation.push_back(std::to_string(client.written_shards.replaced(map)));
   }
   call.send_all(requests, [&client, &map, shards = std::move(shards), where = awaited_by(call)](
                               std::span<const std::string> parts, resp::Writer& /*reply*/) {

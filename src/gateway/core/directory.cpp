@@ -153,6 +153,7 @@ void Directory::take(Watch& link, std::string_view bytes) {
     if (fields.empty()) return;
     if (fields[0].text == "busy") dialler_.busy_until[link.node()] = link.heard_at() + Dialler::kBusyFor;
     if (fields[0].text == "nodes") refresh();
+    if (fields.size() > 1 && fields[0].text == "replaced") map_.learn_replaced(fields[1].integer);
     if (fields.size() < 2 || fields[0].text != "shard") return;
     ++dialler_.stats.map_pushes;
     if (const auto shard = Shard::parse(fields[1])) map_.learn(*shard);
@@ -163,6 +164,7 @@ void Directory::take(Watch& link, std::string_view bytes) {
   if (const std::string_view fault = dialler_.check_cluster(*fetched); !fault.empty())
     return lose(link, fault, false);
   link.asked_at = kNever;
+  map_.learn_replaced(fetched->replaced);
   if (!fetched->shards.empty()) map_.learn_all(fetched->shards, std::move(fetched->spares));
 }
 

@@ -46,6 +46,7 @@ std::optional<FetchedMap> FetchedMap::parse(const resp::Reply& reply) {
   }
   if (fields.size() > 3) map.recovered_ms = fields[3].integer;
   if (fields.size() > 4) map.level = static_cast<ProtocolLevel>(fields[4].integer);
+  if (fields.size() > 5) map.replaced = fields[5].integer;
   return map;
 }
 

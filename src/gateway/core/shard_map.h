@@ -2,6 +2,7 @@
 // theirs.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,7 @@ struct FetchedMap {
   std::vector<Address> spares;
   std::uint64_t recovered_ms = 0;
   ProtocolLevel level = 0;  // In force. Nodes below the third do not say.
+  std::uint64_t replaced = 0;
 };
 
 // A shard's place in the map, which it keeps for good.
@@ -65,6 +67,7 @@ class ShardMap {
   // Each keeps what it knew of a shard if that has a higher epoch.
   void learn(const Shard& shard);
   void learn_all(const std::vector<Shard>& shards, std::vector<Address> spares);
+  void learn_replaced(std::uint64_t generation) { replaced_ = std::max(replaced_, generation); }
   // Lets any news of a shard replace what it knows.
   void doubt();
 
@@ -74,6 +77,8 @@ class ShardMap {
   std::uint64_t era() const { return era_; }
   // Changes when the cluster or any shard has been recovered.
   std::uint64_t recoveries() const { return era_ + latest_recovery_; }
+  // The generation in which another cluster's data last replaced this cluster's, or zero (B13).
+  std::uint64_t replaced() const { return replaced_; }
   std::uint64_t version_of(ShardIndex index) const { return versions_[index]; }
   std::size_t size() const { return shards_.size(); }
   const Shard& operator[](ShardIndex index) const { return shards_[index]; }
@@ -118,6 +123,7 @@ class ShardMap {
   std::uint64_t version_ = 1;
   std::uint64_t era_ = 0;
   std::int64_t latest_recovery_ = 0;
+  std::uint64_t replaced_ = 0;
   bool known_ = false;
 };
 

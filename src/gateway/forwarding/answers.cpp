@@ -215,10 +215,10 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
     request.origin->on_no_room(request, reply);
   }
   WrittenShards& written = request.origin->written_shards;
-  written.add(map_, send.shard, send.era, send.epoch);
+  written.add(map_, send.shard, send.era, send.epoch, send.replaced);
   // The slot may have moved while the reply was on its way.
   if (slot != kNoSlot && map_.owner(slot) != send.shard)
-    written.add(map_, map_.owner(slot), send.era, send.epoch);
+    written.add(map_, map_.owner(slot), send.era, send.epoch, send.replaced);
 }
 
 void Answers::poll_again(Request& request, std::int64_t number, Instant now) {

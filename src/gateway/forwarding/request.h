@@ -48,6 +48,7 @@ class Request : Command {
     std::uint64_t era = 0;         // Of the map,
     std::int64_t epoch = 0;        // and of its shard.
     Instant at;
+    std::uint64_t replaced = 0;  // As in the map.
   };
   struct Trouble {
     void count_failure() { failures += failures < UINT8_MAX ? 1 : 0; }

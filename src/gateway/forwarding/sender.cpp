@@ -247,7 +247,8 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
     request.trouble.since = kNever;
   request.trouble.broken_by.reset();
   request.last_send = {
-      true, shard, request.session ? request.session->floor() : 0, map_.era(), map_[shard].epoch, now};
+      true, shard,          request.session ? request.session->floor() : 0, map_.era(), map_[shard].epoch,
+      now,  map_.replaced()};
   const bool cancels = request.session && !origin.order.cancels.empty() && !QUORATE_BROKEN("N7_fence");
   const std::size_t named = cancels ? origin.order.cancels.due_before(command.slot, shard, map_).size() : 0;
   request.attempt = Sent{&link, static_cast<std::uint32_t>(named), named > 0 || has_expectation(request),

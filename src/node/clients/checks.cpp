@@ -197,7 +197,8 @@ inline Verdict Checks::check_coverage(const Offer& offer) {
                  .of_migration = client.is_of_migration(),
                  .may_be_stale = client.stale_reads || offer.need.access == commands::Access::kRoute,
                  .in_any_role = offer.has(commands::kInAnyRole),
-                 .spans_slots = spans_slots(offer)};
+                 .spans_slots = spans_slots(offer),
+                 .counts_keys = offer.has(commands::kDuringRestore)};
   const serving::Decision decision = service_.admit(client, client.need, offer.now);
   if (std::holds_alternative<serving::Run>(decision)) [[likely]]
     return Run{};

@@ -4,10 +4,12 @@
 #include <algorithm>
 
 #include "cluster/state/record.h"
+#include "commands/expectation.h"
 #include "node/commands/families.h"
 #include "node/commands/topology.h"
 #include "node/folder.h"
 #include "node/links/links.h"
+#include "node/standby/pair_keeper.h"
 
 namespace quorate::node {
 namespace {
@@ -79,14 +81,15 @@ void refine_by_slot(Executor& /*executor*/, const Session& session, Args args, N
 
 void countkeysinslot(Call& call) {
   const auto slot = call.integer_between(2, 0, kSlotCount - 1, "ERR Invalid slot");
-  if (slot) call.reply.integer(call.db.served().contains(*slot) ? call.db.count(*slot) : 0);
+  if (slot && require_source(call, *slot))
+    call.reply.integer(call.db.served().contains(*slot) ? call.db.count(*slot) : 0);
 }
 
 void getkeysinslot(Call& call) {
   constexpr std::string_view kInvalid = "ERR Invalid slot or number of keys";
   const auto slot = call.integer_between(2, 0, kSlotCount - 1, kInvalid);
   const auto most = slot ? call.non_negative(3, kInvalid) : std::nullopt;
-  if (!most) return;
+  if (!most || !require_source(call, *slot)) return;
   const std::size_t mark = call.reply.mark();
   std::int64_t count = 0;
   for (std::uint64_t cursor = 0; count < *most && call.db.served().contains(*slot);) {
@@ -159,8 +162,9 @@ void fence(Call& call) {
   call.reply.array(2);
   call.reply.bulk(parts.folder.id().hex());
   const Epoch epoch = parts.replica.view()->epoch;
-  call.reply.integer(static_cast<std::int64_t>(
-      call.db.pairings().at(call.slot).token(epoch, cluster::ballot_number_of(epoch))));
+  call.reply.integer(
+      static_cast<std::int64_t>(families_of(call).standby.keeper.pairings().at(call.slot).token(
+          epoch, cluster::ballot_number_of(epoch))));
 }
 
 constexpr Group kClusterGroup = Group::kCluster;

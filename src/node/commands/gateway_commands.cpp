@@ -5,6 +5,7 @@
 #include "node/commands/families.h"
 #include "node/gateways.h"
 #include "node/relays.h"
+#include "node/standby/pair_keeper.h"
 #include "os/socket.h"
 #include "resp/refusals.h"
 
@@ -45,7 +46,7 @@ void hello(Call& call) {
 void map(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
   const cluster::Routing& routing = gateway_parts(call).service.router.routing();
-  call.reply.array(5);
+  call.reply.array(6);
   call.reply.bulk(cluster_id(call));
   call.reply.array(routing.shards.size());
   for (const cluster::Routing::Shard& shard : routing.shards) write_shard(call.reply, routing, shard);
@@ -57,6 +58,7 @@ void map(Call& call) {
   call.reply.bulks(others);
   call.reply.integer(static_cast<std::int64_t>(routing.recovered_ms));
   call.reply.integer(routing.level);
+  call.reply.integer(static_cast<std::int64_t>(families_of(call).standby.keeper.replaced().value));
 }
 
 void epoch(Call& call) {

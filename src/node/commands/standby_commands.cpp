@@ -3,6 +3,7 @@
 #include "base/testing.h"
 #include "commands/arguments.h"
 #include "commands/parts.h"
+#include "keyspace/foreign_entries.h"
 #include "node/commands/families.h"
 #include "node/commands/feed_command.h"
 #include "node/standby/pair_keeper.h"
@@ -27,6 +28,10 @@ void waitstandby(Call& call) {
   const std::optional<Instant> deadline = deadline_at(call, 1);
   if (!deadline) return;
   Connection& client = client_of(call);
+  const Expectation* const expected = client.expectation.get();
+  if (expected != nullptr && expected->in_force && expected->replaced &&
+      *expected->replaced < keeper_of(call).replaced().value)
+    return call.fail(text_of(resp::Reason::kWritesReplaced));
   if (client.gateway) client.written = everything_so_far(families_of(call).standby.replica);
   if (!client.written.any() && !client.doubted && !client.written.doubted)
     return call.fail(text_of(resp::Reason::kNothingWritten));
@@ -34,6 +39,10 @@ void waitstandby(Call& call) {
               [&keeper = keeper_of(call), &client, deadline = *deadline](
                   resp::Writer& reply, Instant now) -> std::optional<Instant> {
                 client.written.doubted |= std::exchange(client.doubted, false);
+                if (keeper.was_replaced(client.written)) {
+                  client.written = {.doubted = true};
+                  return reply.error(text_of(resp::Reason::kWritesReplaced)), std::nullopt;
+                }
                 const std::optional<bool> confirmed = keeper.confirms(client.written);
                 if (!confirmed && now < deadline) return deadline;
                 client.written.confirmed = confirmed.value_or(QUORATE_BROKEN("B4_no_receipt"));
@@ -81,11 +90,17 @@ void take_standby_step(Call& call) {
   call.reply.bulk(encoded(keeper_of(call).report()));
 }
 
+void report_to_tool(Call& call) {
+  standby::Report report = keeper_of(call).report();
+  report.functions = keyspace::functions_in(call.db.store());
+  call.reply.bulk(encoded(report));
+}
+
 void administer_standby(Call& call) {
   // A node of an earlier release would serve a standby's slots.
   if (families_of(call).cluster.service.router.routing().level < kThirdProtocolLevel)
     return call.fail("ERR A standby needs protocol level 3; upgrade every node first");
-  if (call.size() == 3 && call.is(2, "report")) return call.reply.bulk(encoded(keeper_of(call).report()));
+  if (call.size() == 3 && call.is(2, "report")) return report_to_tool(call);
   if (call.size() == 4 && call.is(2, "step")) return take_standby_step(call);
   if (call.size() == 3 && call.is(2, "contact"))
     return call.reply.integer(keeper_of(call).has_contact() ? 1 : 0);

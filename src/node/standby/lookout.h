@@ -9,24 +9,45 @@ namespace quorate::standby {
 
 class Lookout {
  public:
-  explicit Lookout(Dialling& dialling) : dialling_(dialling) {}
+  Lookout(Dialling& dialling, Instant now) : dialling_(dialling), ticked_at_(now) {}
 
   // Returns an answer, if one has come. It pauses for `gap` after each pass over the slots.
   std::optional<Report> tick(const SlotSet& slots, Side peer, Duration gap, Instant now);
   Instant due() const { return due_; }
-  void hurry() { due_ = asked_ != nullptr ? due_ : Instant(); }
+  void hurry() { due_ = awaited_ ? due_ : Instant(); }
+  // For how long no node of the other side has said anything, or zero until each of them has been tried.
+  Duration silence() const {
+    return tries_in_silence_ < dialling_.contact.nodes.size() ? Duration() : silence_;
+  }
 
  private:
-  void ask(const Address& node, Instant now);
-  Slot next_slot() const { return left_.ranges().front().first; }
+  struct Line {
+    Line(Dialling& dialling, const Address& node, std::string_view user, Instant now)
+        : link(dialling, node, now, user) {}
+
+    PeerLink link;
+    Instant asked_at = kNever;  // Of its unanswered question.
+    bool has_answered = false;
+  };
+
+  void ask(const SlotSet& slots, Instant now);
+  std::optional<Report> read(Line& line, Side peer, Duration gap, Instant now);
+  void pass_over(const Address& node, Instant now);
 
   Dialling& dialling_;
-  std::map<Address, PeerLink> links_;
+  std::map<Address, Line> lines_;
   SlotTable<std::optional<Address>> owners_;
   SlotSet left_;  // Of this pass.
-  PeerLink* asked_ = nullptr;
+  Instant pass_began_{};
+  Slot aim_ = 0;  // The pass goes on from here.
+  std::optional<Address> awaited_;
   Instant due_{};
   std::size_t next_contact_ = 0;
+  std::string_view user_ = kPeerUser;
+
+  Instant ticked_at_;
+  Duration silence_{};
+  std::size_t tries_in_silence_ = 0;
 };
 
 }  // namespace quorate::standby

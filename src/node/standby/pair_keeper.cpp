@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kLookEvery = 250ms;
 constexpr Duration kLookWhileStoppedEvery = 20ms;
+// B11: a dead standby keeps a source that has restarted from serving for no longer than this.
+constexpr Duration kLongestSilence = 20s;
+constexpr Duration kPrimaryIsQuietAfter = 600ms;
 constexpr Duration kFollowAgainAfter = 10s;
 constexpr Duration kLagWorthAnAlarm = 5s;
 constexpr std::string_view kContactName = "peer";
@@ -25,6 +28,13 @@ std::string_view name_of(Pairing::Role role) {
 }
 
 bool is_stopped(const Pairing& slot) { return slot.role == Pairing::Role::kStopped; }
+
+Side peer_of(const Pairings& pairings, const SlotSet& slots) {
+  Side peer;
+  for (const auto& row : pairings.of(slots))
+    peer = std::max(peer, row.value.heeds_peer() ? row.value.peer : Side());
+  return peer;
+}
 
 // Ids are random, so these are spread over the cluster, and one node's coming or going changes one at most.
 std::vector<Address> contacts_in(const cluster::Routing& routing) {
@@ -56,70 +66,152 @@ const node::SharedValue* PairKeeper::shared(std::string_view name) const {
 }
 
 Instant PairKeeper::tick(Instant now) {
-  follow_view();
-  restore_role(now);
-  if (!peer_) return kNever;
-  follow_contact();
-  if (!dialling_.contact.valid()) return now + kLookEvery;
-
-  if (!lookout_) lookout_.emplace(dialling_);
-  const bool waits = standing_by_.empty() && parts_.data.is_passive();
-  const auto answer = lookout_->tick(slots_, peer_, waits ? kLookWhileStoppedEvery : kLookEvery, now);
-  if (answer && may_write(now)) learn(*answer);
-  if (answer) renew_contact(answer->own_nodes);
+  follow_roles(now);
+  if (!roles_) return look_out_for_heir(now);
+  if (!peer_) return lookout_.reset(), kNever;
+  look_out(now);
   if (follower_ && follower_->has_failed()) {
     follower_.reset();
     follow_at_ = now + kFollowAgainAfter;
   }
-  if (standing_by_.empty() || now < follow_at_) return lookout_->due();
+  if (following_.empty() || !dialling_.contact.valid() || now < follow_at_) return lookout_->due();
   if (!follower_)
     follower_.emplace(dialling_, parts_.executor, parts_.replica,
-                      Mirror(parts_.data, side(), standing_by_, {}));
+                      Mirror(parts_.data, side(), following_, {}));
   if (!has_room()) dialling_.trouble = "this shard is short of memory or disk space";
   return std::min(lookout_->due(), follower_->tick(has_room() && may_write(now), now));
 }
 
 void PairKeeper::settle(Instant now) {
-  follow_view();
-  restore_role(now);
+  follow_roles(now);
   if (follower_) follower_->send_receipts(now);
 }
 
+void PairKeeper::follow_roles(Instant now) {
+  follow_view();
+  follow_shared_role();
+  if (unwritten_ && may_write(now)) write_roles();
+}
+
+std::optional<Report> PairKeeper::ask(const SlotSet& slots, Side peer, Duration gap, Instant now) {
+  follow_contact();
+  if (!lookout_) lookout_.emplace(dialling_, now);
+  return lookout_->tick(slots, peer, gap, now);
+}
+
+void PairKeeper::look_out(Instant now) {
+  const bool waits = standing_by_.empty() && parts_.data.is_passive();
+  const auto answer =
+      ask(roles_->slots() | receipts_.departed(), peer_, waits ? kLookWhileStoppedEvery : kLookEvery, now);
+  const cluster::Routing& routing = parts_.service.router.routing();
+  if (answer && routing.recoveries_in(shard_, tenure_)) {
+    renew_contact(answer->own_nodes);
+    note_departed(*answer);
+    roles_->hear(*answer, side(), feed::lineage_of(routing.cluster, routing.recoveries));
+  } else if (lookout_->silence() >= kLongestSilence && !roles_->is_recovered() &&
+             !roles_->unanswered().empty()) {
+    os::log_info("The other cluster of the pair is silent, so this shard keeps the role that it has stored");
+    roles_->stop_waiting();
+  } else {
+    return;
+  }
+  act_on_roles();
+  follow_roles(now);
+}
+
+// B11: a shard may be without a primary for long enough to be given up. Its next one would not know that.
+Instant PairKeeper::look_out_for_heir(Instant now) {
+  replication::Standing& standing = parts_.replica.standing();
+  const replication::View* const view = parts_.replica.view();
+  if (!standing.vouched_in || view == nullptr || parts_.data.pairings().empty())
+    return lookout_.reset(), kNever;
+  if (const Instant due = standing.heard_at + kPrimaryIsQuietAfter; now < due) return lookout_.reset(), due;
+  const Side peer = peer_of(parts_.data.pairings(), view->slots);
+  if (!peer) return kNever;
+  if (const auto answer = ask(view->slots, peer, kLookEvery, now)) {
+    RoleCheck roles(parts_.data.pairings(), view->slots, {}, true);
+    roles.hear(*answer, side(), {});
+    if (!roles.vouches()) {
+      os::log_info("The other cluster of the pair has been promoted while this copy had no primary");
+      standing.vouched_in = {};
+    }
+  }
+  return lookout_->due();
+}
+
 void PairKeeper::follow_view() {
+  // The survivors of a recovery of the voters go on from the records that they have, which may be old ones.
+  const cluster::Routing& routing = parts_.service.router.routing();
+  if (std::exchange(cluster_, routing.cluster) != routing.cluster)
+    tenure_ = parts_.replica.standing().vouched_in = {};
   const replication::View* const view = parts_.replica.leading() ? parts_.replica.view() : nullptr;
   if (view == nullptr) {
-    tenure_ = {}, peer_ = {}, unpaired_ = {};
+    tenure_ = {}, peer_ = {}, unwritten_ = false;
     follower_.reset();
-    return lookout_.reset();
+    return roles_.reset();
   }
   if (std::exchange(shard_, view->shard) != view->shard) receipts_ = {};
-  receipts_.follow(view->slots, parts_.replica.committed());
-  if (tenure_ == view->tenure && slots_ == view->slots && pairings_ == parts_.data.pairings()) return;
+  receipts_.follow(view->slots, parts_.replica.committed(), os::cluster_micros() / 1000);
+  const Pairings& stored = parts_.data.pairings();
+  if (tenure_ == view->tenure && roles_->slots() == view->slots && roles_->stored() == stored) return;
 
-  slots_ = view->slots;
-  pairings_ = parts_.data.pairings();
+  if (std::exchange(tenure_, view->tenure) != view->tenure) {
+    const bool was_recovered = view->recovery || routing.recovered_ms != 0;
+    roles_.emplace(stored, view->slots,
+                   was_recovered ? feed::lineage_of(cluster_, view->recovery.value) : feed::Lineage(),
+                   parts_.replica.standing().is_vouched_for(view->recovery));
+    acted_on_ = stored;
+    peer_ = {};
+    lookout_.reset();
+  }
+  roles_->follow(stored, view->slots);
   unchanged_since_ = parts_.replica.end().offset;
-  standing_by_ = pairings_.where(std::mem_fn(&Pairing::is_standby), slots_);
-  Side peer;
-  for (const auto& row : pairings_.of(slots_))
-    peer = std::max(peer, row.value.peer_retired ? Side() : row.value.peer);
-  if (tenure_ != view->tenure || peer_ != peer) {
-    tenure_ = view->tenure, peer_ = peer;
+  recall_role();
+  act_on_roles();
+  share_role();
+  if (lookout_) lookout_->hurry();
+}
+
+// Everything that depends on the roles follows them here, whether or not they have been stored.
+void PairKeeper::act_on_roles() {
+  const Pairings& known = roles_->known();
+  const SlotSet& slots = roles_->slots();
+  replication::Standing& standing = parts_.replica.standing();
+  standing.unchecked = roles_->unchecked();
+  standing.ended = roles_->ended();
+  standing.vouched_in = roles_->vouches() ? tenure_ : Tenure();
+
+  SlotSet unwritten;
+  for (const auto& row : known.of(slots)) {
+    unwritten =
+        unwritten | roles_->stored().where([&](const Pairing& old) { return old != row.value; }, row.slots);
+    receipts_.note_replacement(row.value.replaced, parts_.replica.end().offset);
+    const SlotSet changed =
+        acted_on_.where([&](const Pairing& before) { return before.role != row.value.role; }, row.slots);
+    if (changed.empty()) continue;
+    os::log_info("The role of slots {:.100} is now {}", changed.text(), name_of(row.value.role));
+    parts_.executor.parts().slots_rewritten([&](Slot slot) { return changed.contains(slot); });
+    led_since_ = os::now();
+  }
+  unwritten_ = !unwritten.empty();
+  acted_on_ = known;
+
+  if (const Side peer = peer_of(known, slots); std::exchange(peer_, peer) != peer) {
     led_since_ = os::now();
     receipts_.forget();
     follower_.reset();
   }
-  const SlotSet halted = pairings_.where(std::mem_fn(&Pairing::halted), slots_);
+  const SlotSet halted = known.where(std::mem_fn(&Pairing::halted), slots);
   if (std::exchange(halted_, halted) != halted) {
     follower_.reset();
     if (!halted.empty())
       os::log_info("Slots {:.100} have halted and keep their data, since the source was recovered",
                    halted.text());
   }
-  if (follower_ && follower_->mirror().slots() != standing_by_) follower_.reset();
-  unpaired_ = pairings_.where([](const Pairing& slot) { return !slot.peer; }, slots_);
-  share_role();
-  if (lookout_) lookout_->hurry();
+  standing_by_ = known.where(std::mem_fn(&Pairing::is_standby), slots);
+  following_ = roles_->stored().where(std::mem_fn(&Pairing::is_standby), standing_by_) -
+               (roles_->is_recovered() ? roles_->unanswered() : SlotSet());
+  if (follower_ && follower_->mirror().slots() != following_) follower_.reset();
 }
 
 void PairKeeper::follow_contact() {
@@ -127,8 +219,10 @@ void PairKeeper::follow_contact() {
   if (known == nullptr || std::exchange(contact_version_, known->version) == known->version) return;
   Contact contact = decoded<Contact>(known->value.value_or("")).value_or(Contact());
   // A renewal keeps the password, and must not start a copy again.
-  if (contact.nodes != dialling_.contact.nodes && contact.password != dialling_.contact.password)
-    follower_.reset();
+  if (contact.password != dialling_.contact.password) {
+    if (contact.nodes != dialling_.contact.nodes) follower_.reset();
+    if (lookout_) lookout_.emplace(dialling_, os::now());
+  }
   dialling_.contact = std::move(contact);
 }
 
@@ -160,33 +254,20 @@ std::string_view PairKeeper::take(const Step& step) {
       epoch,
       cluster::ballot_number_of(epoch),
       {.cluster = routing.cluster, .place = {shard_, parts_.replica.end()}, .recoveries = routing.recoveries},
-      parts_.data.counts().keys == 0 && ((held.restoring | held.migrating) & slots_).empty()};
-  Pairings pairings = pairings_;
-  Cursors cursors = keyspace::cursors_in(parts_.data.store());
-  for (auto [slots, pairing] : pairings_.of(slots_)) {
-    if (const std::string_view refusal = take_step(pairing, step, scene); !refusal.empty()) return refusal;
-    pairings.set(slots, pairing);
-    if (pairing.data != Pairing::Data::kPlaced) cursors.set(slots, std::nullopt);
-  }
-  write(pairings, cursors);
+      parts_.data.counts().keys == 0 && ((held.restoring | held.migrating) & roles_->slots()).empty()};
+  if (const std::string_view refusal = roles_->take(step, scene); !refusal.empty()) return refusal;
+  act_on_roles();
+  if (unwritten_) write_roles();
   return {};
-}
-
-void PairKeeper::learn(const Report& peer) {
-  const cluster::Routing& routing = parts_.service.router.routing();
-  if (!routing.recoveries_in(shard_, tenure_)) return;
-  Pairings pairings = pairings_;
-  Cursors cursors = keyspace::cursors_in(parts_.data.store());
-  meet(pairings, cursors, slots_, side(), feed::lineage_of(routing.cluster, routing.recoveries), peer);
-  write(pairings, cursors);
 }
 
 // B10: every node keeps the cluster's latest role, for a shard that loses its own. The primaries all make the
 // same value, so they have nothing to exchange.
 void PairKeeper::share_role() {
-  const SlotSet paired = slots_ - unpaired_;
-  if (paired.empty()) return;
-  const Pairing own = paired_again(pairings_.at(paired.ranges().front().first), true);
+  const SlotSet paired =
+      roles_->stored().where([](const Pairing& slot) { return bool(slot.peer); }, roles_->slots());
+  if (paired.empty() || roles_->is_recovered()) return;
+  const Pairing own = paired_again(roles_->stored().at(paired.ranges().front().first), true);
   const auto rank = [](const Pairing& each) {
     return 2 * each.promised.value + (each.generation == each.promised ? 1 : 0);
   };
@@ -201,32 +282,27 @@ std::optional<Pairing> PairKeeper::shared_role() const {
   return known != nullptr && known->value ? decoded<Pairing>(*known->value) : std::nullopt;
 }
 
-// It does not wait for writes to be let in, since a lone copy would answer reads meanwhile.
-void PairKeeper::restore_role(Instant now) {
-  if (unpaired_.empty() || !parts_.replica.view()->recovery) return;
-  follow_contact();
-  const std::optional<Pairing> usual = dialling_.contact.valid() ? shared_role() : std::nullopt;
-  if (!usual || parts_.service.gate({.in_any_role = true}, now) != replication::Gate::kOpen) return;
-  Pairings pairings = pairings_;
-  pairings.set(unpaired_, paired_again(*usual, parts_.data.counts().keys == 0));
-  write(pairings, keyspace::cursors_in(parts_.data.store()));
+void PairKeeper::follow_shared_role() {
+  const std::uint64_t digest = parts_.shared.values().digest();
+  if (std::exchange(shared_digest_, digest) == digest) return;
+  shared_replaced_ = shared_role().value_or(Pairing()).replaced;
+  if (!roles_) return;
+  recall_role();
+  act_on_roles();
 }
 
-void PairKeeper::write(const Pairings& pairings, const Cursors& cursors) {
-  if (pairings == pairings_) return;
+void PairKeeper::recall_role() {
+  follow_contact();
+  if (const std::optional<Pairing> usual = dialling_.contact.valid() ? shared_role() : std::nullopt)
+    roles_->recall(*usual, parts_.data.counts().keys == 0);
+}
+
+void PairKeeper::write_roles() {
   std::string group(kGroupOpening);
-  keyspace::describe(pairings, group);
-  keyspace::describe(cursors, group);
+  keyspace::describe(roles_->known(), group);
+  keyspace::describe(roles_->cursors_after(keyspace::cursors_in(parts_.data.store())), group);
   QUORATE_CHECK(parts_.data.apply(group.append(kGroupClosing)));
   parts_.replica.executed(group);
-  for (const auto& row : pairings.of(slots_)) {
-    const SlotSet changed =
-        pairings_.where([&](const Pairing& before) { return before.role != row.value.role; }, row.slots);
-    if (changed.empty()) continue;
-    os::log_info("The role of slots {:.100} is now {}", changed.text(), name_of(row.value.role));
-    parts_.executor.parts().slots_rewritten([&](Slot slot) { return changed.contains(slot); });
-    led_since_ = os::now();
-  }
   follow_view();
 }
 
@@ -238,23 +314,46 @@ void PairKeeper::note(const Receipt& receipt) {
     receipts_.note(receipt.slots, cursor);
 }
 
+// A standby that copied slots from their next owner sends this node no receipt for them.
+void PairKeeper::note_departed(const Report& peer) {
+  const cluster::Routing& routing = parts_.service.router.routing();
+  const auto follows = [&](const Pairing& slot) { return slot.peer == side() && slot.is_standby(); };
+  for (const auto& [slots, cursor] : peer.cursors.of(peer.pairings.where(follows, receipts_.departed()))) {
+    const cluster::Routing::Shard* const owner = cursor ? routing.shard(cursor->place.shard) : nullptr;
+    if (owner != nullptr && owner->id != shard_ &&
+        cursor->lineage() == feed::lineage_of(routing.cluster, routing.recoveries))
+      receipts_.note_elsewhere(slots & owner->slots, cursor->through);
+  }
+}
+
+bool PairKeeper::was_replaced(const Written& written) const {
+  return written.any() && !written.confirmed && written.shard == shard_ &&
+         receipts_.was_replaced(written.first);
+}
+
 std::optional<bool> PairKeeper::confirms(const Written& written) const {
   if (written.doubted || written.elsewhere || written.shard != shard_ ||
       !parts_.replica.has_passed(written.last))
     return false;
-  return receipts_.cover(written.first, written.last.offset) ? std::optional(true) : std::nullopt;
+  return written.confirmed || receipts_.cover(written.first, written.last.offset) ? std::optional(true)
+                                                                                  : std::nullopt;
 }
 
 std::optional<Summary> PairKeeper::summary() const {
   if (!peer_) return std::nullopt;
-  feed::Millis through = receipts_.through(slots_ - standing_by_);
+  feed::Millis through = receipts_.through(roles_->slots() - standing_by_);
   for (const auto& row : (follower_ ? follower_->mirror().cursors() : Cursors()).of(standing_by_))
     through = std::min(through, row.value ? row.value->through : 0);
-  const bool stopped = !pairings_.where(is_stopped, slots_).empty();
+  const bool stopped = !roles_->known().where(is_stopped, roles_->slots()).empty();
   Summary summary{stopped ? "stopped" : standing_by_.empty() ? "source" : "standby"};
   if (through != 0) summary.lag = std::max(Duration(os::cluster_micros() - through * 1000), Duration());
   if (stopped) {
     summary.problem = "has stopped for a promotion; finish that with quorate promote, or see quorate standby";
+  } else if (!roles_->unchecked().empty()) {
+    summary.unchecked = true;
+    summary.problem =
+        "serves nothing until its standby says that it was not promoted. If the standby is gone, "
+        "run quorate unpair, or quorate promote with --source-gone";
   } else if (!halted_.empty()) {
     summary.problem =
         "has halted, since its source was recovered and may lack confirmed writes; see quorate standby";
@@ -273,20 +372,23 @@ Report PairKeeper::report() {
   follow_view();
   follow_contact();
   const cluster::Routing& routing = parts_.service.router.routing();
+  const SlotSet& slots = roles_->slots();
   Report report{.side = side(),
-                .slots = slots_,
+                .slots = slots,
                 .keys = parts_.data.counts().keys,
                 .end = {shard_, parts_.replica.end()},
-                .drained = pairings_.where(is_stopped, slots_) & receipts_.reaching(unchanged_since_),
+                .drained = roles_->stored().where(is_stopped, slots) & receipts_.reaching(unchanged_since_),
                 .peer_nodes = dialling_.contact.nodes,
                 .trouble = dialling_.trouble,
-                .lineage = feed::lineage_of(routing.cluster, routing.recoveries)};
-  if (slots_.contains(0)) report.own_nodes = contacts_in(routing);
-  report.pairings.take(pairings_, slots_);
-  report.cursors.take(keyspace::cursors_in(parts_.data.store()), slots_);
+                .lineage = feed::lineage_of(routing.cluster, routing.recoveries),
+                .unchecked = roles_->unchecked()};
+  if (slots.contains(0)) report.own_nodes = contacts_in(routing);
+  report.pairings.take(pairings(), slots);
+  report.cursors.take(roles_->cursors_after(keyspace::cursors_in(parts_.data.store())), slots);
+  if (follower_) report.cursors.take(follower_->mirror().cursors(), following_);
   const Epoch epoch = parts_.replica.view()->epoch;
   report.token = epoch.value;
-  for (const auto& row : pairings_.of(slots_))
+  for (const auto& row : pairings().of(slots))
     report.token = std::max(report.token, row.value.token(epoch, cluster::ballot_number_of(epoch)));
   if (const std::optional<Summary> shown = summary(); shown && shown->lag)
     report.lag_ms = to_millis(*shown->lag);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commands/executor.h"
+#include "keyspace/role_check.h"
 #include "node/live/shared_store.h"
 #include "node/settings/settings.h"
 #include "node/standby/follower.h"
@@ -34,40 +35,56 @@ class PairKeeper {
   void set_contact(const Contact& contact, std::uint64_t version);
   bool has_contact() const;
   void note(const Receipt& receipt);
+  // B13: the last replacement of this cluster's data that this node knows of, and whether it came after a
+  // write.
+  Generation replaced() const { return std::max(shared_replaced_, receipts_.replaced()); }
+  bool was_replaced(const Written& written) const;
   // Nothing while it is too early to say.
   std::optional<bool> confirms(const Written& written) const;
   std::optional<Summary> summary() const;  // None unless it leads paired slots.
 
-  // These two are for a primary, and the first needs an open gate. It returns why it is refused, or nothing.
+  // These three are for a primary, and the first needs an open gate. It returns why it is refused, or
+  // nothing.
   std::string_view take(const Step& step);
   Report report();
+  const Pairings& pairings() const { return roles_ ? roles_->known() : parts_.data.pairings(); }
 
  private:
   bool may_write(Instant now) const;
   bool has_room() const;
   const node::SharedValue* shared(std::string_view name) const;
   std::optional<Pairing> shared_role() const;
+  std::optional<Report> ask(const SlotSet& slots, Side peer, Duration gap, Instant now);
+  void look_out(Instant now);
+  Instant look_out_for_heir(Instant now);
+  void note_departed(const Report& peer);
+  void follow_roles(Instant now);
   void follow_view();
+  void act_on_roles();
+  void write_roles();
   void share_role();
-  void restore_role(Instant now);
+  void follow_shared_role();
+  void recall_role();
   void follow_contact();
   void renew_contact(const std::vector<Address>& nodes);
-  void learn(const Report& peer);
-  void write(const Pairings& pairings, const Cursors& cursors);
 
   const Parts parts_;
   Dialling dialling_;
   std::uint64_t contact_version_ = 0;
+  std::uint64_t shared_digest_ = 0;
+  Generation shared_replaced_;
 
   // What the members below were made for. The tenure is zero unless it leads.
+  ClusterId cluster_;
   ShardId shard_;
   Tenure tenure_;
-  SlotSet slots_;
-  Pairings pairings_;
+  std::optional<RoleCheck> roles_;
+  Pairings acted_on_;
+  bool unwritten_ = false;  // It knows more of the roles than its shard has stored.
   Side peer_;
   SlotSet standing_by_;
+  SlotSet following_;  // Those of them whose role is stored and sure.
   SlotSet halted_;
-  SlotSet unpaired_;
   Offset unchanged_since_;
 
   Receipts receipts_;

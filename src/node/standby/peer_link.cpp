@@ -5,12 +5,14 @@
 #include <system_error>
 
 #include "os/clock.h"
+#include "os/socket.h"
+#include "resp/errors.h"
 
 namespace quorate::standby {
 
-PeerLink::PeerLink(Dialling& dialling, Address node, Instant now)
-    : Stream(dialling.loop, true), heard_at(now), dialling_(dialling), node_(std::move(node)) {
-  ask({"AUTH", kPeerUser, dialling.contact.password});
+PeerLink::PeerLink(Dialling& dialling, Address node, Instant now, std::string_view user)
+    : Stream(dialling.loop, true), heard_at(now), dialling_(dialling), node_(std::move(node)), user_(user) {
+  ask({"AUTH", user, dialling.contact.password});
   tick(now);
 }
 
@@ -33,6 +35,7 @@ void PeerLink::tick(Instant now) {
 
 std::size_t PeerLink::on_input(std::string_view bytes) {
   heard_at = os::now();
+  showed_life = true;
   std::string_view rest = bytes;
   while (!broken_) {
     resp::Reply reply;
@@ -43,10 +46,18 @@ std::size_t PeerLink::on_input(std::string_view bytes) {
     } else if (std::exchange(logged_in_, true)) {
       replies.push_back(std::move(reply));
     } else if (reply.is_error()) {
+      denied_ = resp::access_denied(resp::reason_of(reply.text));
       give_up(reply.text);
     }
   }
   return bytes.size();
+}
+
+bool PeerLink::is_connected() const { return is_open() && os::Endpoint::peer_of(fd()).family() != AF_UNSPEC; }
+
+void PeerLink::on_tls_failure(std::string_view reason) {
+  showed_life = true;
+  give_up(reason);
 }
 
 void PeerLink::on_broken() { give_up(error() != 0 ? std::system_category().message(error()) : "it hung up"); }

@@ -23,25 +23,31 @@ struct Dialling {
 // It logs in by itself, and keeps its replies until its owner takes them.
 class PeerLink final : public net::Stream {
  public:
-  PeerLink(Dialling& dialling, Address node, Instant now);
+  PeerLink(Dialling& dialling, Address node, Instant now, std::string_view user = kPeerUser);
 
   void ask(std::initializer_list<std::string_view> request);
   void tick(Instant now);  // Connects, once the node's name is resolved.
   const Address& node() const { return node_; }
+  std::string_view user() const { return user_; }
+  bool is_connected() const;
   bool is_broken() const { return broken_; }
+  bool is_denied() const { return denied_; }  // Its login was refused.
+  void give_up(std::string_view why);
 
   std::deque<resp::Reply> replies;
   Instant heard_at;
+  bool showed_life = false;  // The node has sent something, if only a refusal.
 
  private:
   std::size_t on_input(std::string_view bytes) override;
   void on_broken() override;
-  void on_tls_failure(std::string_view reason) override { give_up(reason); }
-  void give_up(std::string_view why);
+  void on_tls_failure(std::string_view reason) override;
 
   Dialling& dialling_;
   const Address node_;
+  const std::string_view user_;
   bool logged_in_ = false;
+  bool denied_ = false;
   bool broken_ = false;
 };
 

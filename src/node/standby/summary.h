@@ -13,6 +13,7 @@ struct Summary {
   std::string_view role;
   std::optional<Duration> lag;  // None until the standby has a copy of each slot.
   std::string problem;
+  bool unchecked = false;  // It is a source that waits for the other side's answer (B11).
 };
 
 }  // namespace quorate::standby

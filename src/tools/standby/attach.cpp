@@ -5,8 +5,7 @@
 #include <thread>
 
 #include "os/clock.h"
-#include "os/entropy.h"
-#include "tools/admin/live_changes.h"
+#include "tools/standby/logins.h"
 #include "tools/standby/set_aside.h"
 
 namespace quorate::standby {
@@ -16,20 +15,6 @@ constexpr Duration kCaughtUpWithin = 1s;
 constexpr Duration kLookAtCopyEvery = 100ms;
 constexpr Duration kShowCopyEvery = 5s;
 constexpr Duration kLongestStandstill = 60s;
-
-// Gives the visitor's nodes a login at the host's. The password is new, so no earlier standby has it.
-void introduce(Region& visitor, Region& host, const std::vector<Address>& host_nodes) {
-  const Contact contact{host_nodes, fmt::format("{:016x}{:016x}", os::entropy(), os::entropy())};
-  tools::EveryNode hosts(tools::Session(host.address(), host.access()));
-  tools::share_user(
-      hosts,
-      {.name = std::string(kPeerUser), .rules = {"reset", "on", ">" + contact.password, "+quorate|peer"}},
-      host.access());
-  tools::EveryNode visitors(tools::Session(visitor.address(), visitor.access()));
-  if (visitors.ask({"QUORATE", "STANDBY", "CONTACT", std::to_string(os::unix_micros()), encoded(contact)}) ==
-      0)
-    throw std::runtime_error("no node has taken the other side's addresses:" + visitors.troubles());
-}
 
 void await_catch_up(Region& standby, Region& source) {
   std::tuple<std::size_t, std::uint64_t> progress;
@@ -41,7 +26,7 @@ void await_catch_up(Region& standby, Region& source) {
       throw std::runtime_error(
           "the standby has halted, since the source was recovered; run this command again");
     const auto is_placed = [](const Pairing& slot) {
-      return slot.is_standby() && slot.data == Pairing::Data::kPlaced;
+      return slot.is_standby() && slot.data == Pairing::Data::kPlaced && !slot.behind;
     };
     // Slots that had halted keep their old cursors until they are copied.
     const feed::Lineage accepted = survey.highest(&Pairing::accepted);
@@ -68,17 +53,6 @@ void await_catch_up(Region& standby, Region& source) {
   }
 }
 
-// Those that do not follow, and will not begin to by themselves.
-SlotSet diverged(const Survey& standby, const Survey& source) {
-  SlotSet slots = standby.pairings.where(
-      [&](const Pairing& own) { return own.peer == source.side && !own.is_standby(); });
-  for (const auto& row : source.pairings.of(unrecovered(source.cursors, standby.lineage))) {
-    const auto has_handed_over = [&](const Pairing& own) { return row.value.handed > own.generation; };
-    slots = slots - standby.pairings.where(has_handed_over, row.slots);
-  }
-  return slots;
-}
-
 }  // namespace
 
 void attach(Region& standby, Region& source, const std::filesystem::path& folder,
@@ -86,7 +60,9 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
   const Survey own = standby.survey(), theirs = source.survey();
   const std::string name = standby.address().text(), source_name = source.address().text();
   const Generation generation = theirs.highest(&Pairing::generation);
-  const bool turns = !diverged(own, theirs).empty();
+  const bool is_on_its_own =
+      own.all([&](const Pairing& slot) { return slot.peer == theirs.side && slot.peer_retired; });
+  const bool turns = !diverged(own, theirs).empty() && !(is_on_its_own && own.keys == 0);
   if (own.side == theirs.side) throw std::runtime_error("both addresses are of the same cluster");
   if (!theirs.all(&Pairing::is_source))
     throw std::runtime_error(fmt::format("{} is not a source; see quorate promote", source_name));
@@ -94,8 +70,14 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
     throw std::runtime_error(fmt::format("a new standby must be empty, and {} has {} keys", name, own.keys));
   if (turns &&
       own.any([&](const Pairing& slot) { return !slot.is_standby() && slot.generation >= generation; }))
-    throw std::runtime_error(
-        fmt::format("{} was promoted after {}, so swap the two addresses", name, source_name));
+    throw std::runtime_error(fmt::format(
+        "{0} was promoted after {1}, so nothing was changed. To give up the data of {0}, unpair it, empty it "
+        "and run this again. To give up the data of {1} instead, swap the two addresses",
+        name, source_name));
+  if (turns && is_on_its_own)
+    confirm(fmt::format(
+        "{} is a source of its own. This stops it, saves its data in {}, and then replaces that data.", name,
+        folder.string()));
   if (theirs.any(
           [&](const Pairing& slot) { return slot.peer && slot.peer != own.side && !slot.peer_retired; }))
     confirm(fmt::format("{} has another standby, which must never be promoted after this.", source_name));
@@ -108,6 +90,10 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
                     name, source_name, folder.string()));
   }
 
+  require_rights(source);
+  require_rights(standby);
+  keep_deposed_login(standby, own, theirs.side);
+  keep_deposed_login(source, theirs, own.side);
   introduce(standby, source, theirs.own_nodes);
   introduce(source, standby, own.own_nodes);
   if (turns) {
@@ -120,8 +106,13 @@ void attach(Region& standby, Region& source, const std::filesystem::path& folder
     if (!turns) set_aside_standby(standby, folder);
     standby.take({Step::Kind::kResume, own.side, theirs.side, generation, theirs.token, theirs.lineage});
   }
-  standby.take({Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token});
-  source.take({Step::Kind::kLead, theirs.side, own.side});
+  const Step join{Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token};
+  // The source would stop on seeing the promotion by which that cluster went its own way.
+  if (is_on_its_own) standby.take(join);
+  // The source must look out for a promotion before it has a standby to promote.
+  const Survey led = source.take({Step::Kind::kLead, theirs.side, own.side});
+  standby.take(join);
+  drop_needless_deposed_login(source, led);
   await_catch_up(standby, source);
 }
 

@@ -12,10 +12,10 @@ namespace {
 constexpr Duration kMostLagToBegin = 1s;
 constexpr Duration kPatienceWithGoneSource = 1s;
 constexpr Duration kPatienceBeforeForce = 2 * kMostLagToBegin;  // With a hand-over that has begun.
+constexpr Duration kPatienceWithFunctions = 3 * kMostLagToBegin;
 constexpr Duration kSurveyAgainAfter = 5ms;
-// How far a generation is above the tokens that are known. The forced margin is above every ballot number.
+// How far a planned generation is above the tokens that are known.
 constexpr std::uint64_t kPlannedMargin = 100'000'000;
-constexpr std::uint64_t kForcedMargin = 1'000'000'000'000;
 
 std::uint64_t highest_known(const Survey& survey) {
   return std::max(
@@ -28,11 +28,24 @@ SlotSet lacking(const Survey& target, const Survey& other, const SlotSet& draine
   for (const auto& row : target.pairings.of(SlotSet::all())) {
     const Pairing& own = row.value;
     const auto is_later = [&](const Pairing& theirs) { return theirs.generation > own.generation; };
-    slots = slots | (own.data != Pairing::Data::kPlaced ? row.slots
-                     : own.is_standby()                 ? row.slots - drained
-                                                        : other.pairings.where(is_later, row.slots));
+    slots = slots | (own.data != Pairing::Data::kPlaced || own.behind ? row.slots
+                     : own.is_standby()                               ? row.slots - drained
+                                        : other.pairings.where(is_later, row.slots));
   }
   return slots;
+}
+
+// A shard has one library, so it cannot run different code for the slots of two of its source's shards.
+std::optional<std::string> function_that_would_change(const Survey& target, const Survey& other) {
+  for (const auto& own : target.functions.of(target.pairings.where(std::mem_fn(&Pairing::is_standby)))) {
+    for (const auto& theirs : other.functions.of(own.slots)) {
+      if (!own.value || !theirs.value) continue;
+      for (const std::string& function : *theirs.value) {
+        if (!std::ranges::binary_search(*own.value, function)) return function.substr(0, function.find(' '));
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 class PlannedPromotion {
@@ -41,6 +54,7 @@ class PlannedPromotion {
 
   // Waits until the writes would stop only briefly. It changes nothing.
   void prepare(Duration patience) {
+    Instant ready_since = kNever;
     for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(kSurveyAgainAfter)) {
       own_ = target_.survey();
       if (own_.any(&Pairing::halted))
@@ -52,8 +66,23 @@ class PlannedPromotion {
       other_answered_ = true;
       const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
                             !theirs_.any(&Pairing::is_source);
-      if (is_close && lacking(own_, theirs_, SlotSet::all()).empty()) return;
-      if (os::now() > deadline) throw client::Error("this cluster has not caught up; see quorate standby");
+      const bool is_ready =
+          is_close && own_.unchecked.empty() && lacking(own_, theirs_, SlotSet::all()).empty();
+      const std::optional<std::string> function = function_that_would_change(own_, theirs_);
+      if (is_ready && !function) return;
+      // A load may only be on its way.
+      ready_since = is_ready ? std::min(ready_since, os::now()) : kNever;
+      if (os::now() - kPatienceWithFunctions > ready_since) {
+        throw client::Error(
+            fmt::format("its shards differ in the code of the function {}, so some slots would run other "
+                        "code here. Load one version at every shard first",
+                        *function),
+            true);
+      }
+      if (is_ready || os::now() <= deadline) continue;
+      throw client::Error(own_.unchecked.empty()
+                              ? "this cluster has not caught up; see quorate standby"
+                              : "this cluster's nodes get no answer from it; see quorate standby");
     }
   }
 
@@ -80,9 +109,11 @@ class PlannedPromotion {
   }
 
   Duration take() {
-    target_.take({Step::Kind::kTake, own_.side, theirs_.side, generation_});
+    own_ = target_.take({Step::Kind::kTake, own_.side, theirs_.side, generation_});
     return os::now() - stopped_at_;
   }
+
+  bool other_will_follow() const { return diverged(theirs_, own_).empty(); }
 
  private:
   Region& target_;
@@ -95,22 +126,32 @@ class PlannedPromotion {
 
 void describe_loss(const Survey& own, const client::Error& error) {
   fmt::print("The source cannot hand over: {}\n", error.what());
-  if (own.lag_ms) fmt::print("This cluster has every write from before {} ms ago.\n", *own.lag_ms);
+  if (own.lag_ms && own.any(&Pairing::is_standby))
+    fmt::print("This cluster has every write from before {} ms ago.\n", *own.lag_ms);
   const SlotSet emptied =
       own.pairings.where([](const Pairing& slot) { return slot.data == Pairing::Data::kEmptied; });
   if (!emptied.empty())
     fmt::print("A recovery emptied slots {} here, so they lack even their confirmed writes.\n",
                emptied.text());
+  if (const SlotSet behind = own.pairings.where(std::mem_fn(&Pairing::behind)) - emptied; !behind.empty())
+    fmt::print(
+        "Slots {} were recovered here and have not caught up, so they may lack even confirmed writes.\n",
+        behind.text());
+}
+
+std::string question_before_force(const Survey& own) {
+  if (!own.unchecked.empty())
+    return "If the other cluster was promoted, every write that it has taken since will be lost.";
+  if (own.any([](const Pairing& slot) { return slot.behind || slot.data == Pairing::Data::kEmptied; }))
+    return "Even writes that WAITSTANDBY confirmed may be lost.";
+  return "Writes that WAITSTANDBY did not confirm may be lost.";
 }
 
 // `other` is null unless this tool reaches the other side. The tool then tells it what the target would.
 void force(Region& target, Region* other) {
   const Survey own = target.survey();
   const Side peer = own.highest(&Pairing::peer);
-  // A recovery of the other side's voters, of which this side may not have heard, sets its epochs by the
-  // clock.
-  const std::uint64_t highest = std::max<std::uint64_t>(highest_known(own), os::unix_micros());
-  const Generation generation = generation_for(own.side, peer, highest + kForcedMargin);
+  const Generation generation = forced_generation(own.side, peer, highest_known(own), os::unix_micros());
   target.take({Step::Kind::kStop, own.side, peer, generation});
   target.take({Step::Kind::kSeize, own.side, peer, generation});
   std::string_view fate = "stops as soon as it reaches this one";
@@ -142,15 +183,16 @@ void promote(Region& target, const client::Access& other_access,
   std::optional<Region> other;
   std::optional<PlannedPromotion> planned;
   const auto force_after = [&](const client::Error& error) {
-    describe_loss(target.survey(), error);
-    confirm_force("Writes that WAITSTANDBY did not confirm may be lost.");
+    const Survey latest = target.survey();
+    describe_loss(latest, error);
+    confirm_force(question_before_force(latest));
     force(target, planned && planned->other_answered() ? &other.value() : nullptr);
   };
   try {
     planned.emplace(target, other.emplace(own.peer_nodes, other_access))
         .prepare(confirm_force ? kPatienceWithGoneSource : Region::kPatience);
   } catch (const client::Error& error) {
-    if (own.all(&Pairing::is_source))
+    if (own.all(&Pairing::is_source) && own.unchecked.empty())
       return fmt::print("{} is a source already. As for the other side: {}\n", name, error.what());
     if (!confirm_force || error.lasting) {
       throw std::runtime_error(fmt::format("the source cannot hand over, so nothing was changed: {}{}",
@@ -170,6 +212,13 @@ void promote(Region& target, const client::Access& other_access,
       return force_after(error);
     }
     const Duration stop = planned->take();
+    if (!planned->other_will_follow()) {
+      return fmt::print(
+          "{0} is now the source. Writes stopped for {2} ms. {1} has stopped, and may have writes of its "
+          "own.\n"
+          "Turn it round with: quorate standby {1} --of {0}\n",
+          name, other->address().text(), to_millis(stop));
+    }
     fmt::print("{} is now the source, and {} its standby. Writes stopped for {} ms.\n", name,
                other->address().text(), to_millis(stop));
   } catch (const client::Error& error) {

@@ -22,7 +22,9 @@ void Survey::add(const Report& report) {
   pairings.take(report.pairings, report.slots);
   cursors.take(report.cursors, report.slots);
   ends.set(report.slots, report.end);
+  functions.set(report.slots, report.functions);
   drained = drained | report.drained;
+  unchecked = unchecked | report.unchecked;
   token = std::max(token, report.token);
   lineage = std::max(lineage, report.lineage);
   keys += report.keys;
@@ -31,6 +33,16 @@ void Survey::add(const Report& report) {
   lag_ms = lag_ms && report.lag_ms ? std::max(lag_ms, report.lag_ms) : std::nullopt;
   if (!report.own_nodes.empty()) own_nodes = report.own_nodes;
   if (!report.peer_nodes.empty()) peer_nodes = report.peer_nodes;
+}
+
+SlotSet diverged(const Survey& standby, const Survey& source) {
+  SlotSet slots = standby.pairings.where(
+      [&](const Pairing& own) { return own.peer == source.side && !own.is_standby(); });
+  for (const auto& row : source.pairings.of(unrecovered(source.cursors, standby.lineage))) {
+    const auto has_handed_over = [&](const Pairing& own) { return row.value.handed > own.generation; };
+    slots = slots - standby.pairings.where(has_handed_over, row.slots);
+  }
+  return slots;
 }
 
 Region::Region(const std::vector<Address>& seeds, client::Access access) : access_(std::move(access)) {
@@ -42,8 +54,11 @@ Region::Region(const std::vector<Address>& seeds, client::Access access) : acces
       const std::lock_guard lock(mutex);
       if (!map_.complete()) map_ = std::move(map), address_ = seeds[index];
     } catch (const client::Error& error) {
+      // A node that has lost its folder is in no cluster, which says nothing about the tool's login.
+      const auto* const refusal = dynamic_cast<const client::RefusedError*>(&error);
+      const bool lasting = refusal != nullptr ? access_denied(refusal->reason) : error.lasting;
       const std::lock_guard lock(mutex);
-      if (!failure.lasting) failure = error;
+      if (!failure.lasting) failure = client::Error(error.what(), lasting);
     }
   });
   if (address_.port == 0) throw client::Error(failure);

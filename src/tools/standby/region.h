@@ -28,13 +28,17 @@ struct Survey {
   Pairings pairings;
   Cursors cursors;
   SlotTable<feed::Place> ends;
-  SlotSet drained;
+  SlotTable<std::optional<std::vector<std::string>>> functions;
+  SlotSet drained, unchecked;
   feed::Lineage lineage;
   std::uint64_t token = 0, keys = 0;
   std::optional<std::uint64_t> lag_ms = 0;
   std::vector<Address> own_nodes, peer_nodes;
   std::string trouble;  // Of a shard that lags.
 };
+
+// The standby's slots that do not follow the source, and will not begin to by themselves.
+SlotSet diverged(const Survey& standby, const Survey& source);
 
 // It keeps its connections, so that a step takes one round trip. Its methods throw client::Error.
 class Region {

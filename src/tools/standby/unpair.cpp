@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "tools/admin/live_changes.h"
+#include "tools/standby/logins.h"
 
 namespace quorate::standby {
 
@@ -13,10 +13,17 @@ void unpair(Region& source, const std::function<void(const std::string&)>& confi
     throw std::runtime_error(fmt::format("{} is not a source; see quorate promote", name));
   const Side peer = own.highest(&Pairing::peer);
   if (!peer) throw std::runtime_error(fmt::format("{} has never had a standby", name));
+  require_rights(source);
   confirm(fmt::format("WAITSTANDBY will give 0, and {} will not stop if its standby is promoted.", name));
+  keep_deposed_login(source, own, {});
   source.take({Step::Kind::kRetire, own.side, peer, own.highest(&Pairing::promised)});
-  tools::EveryNode nodes(tools::Session(source.address(), source.access()));
-  tools::share_user(nodes, {std::string(kPeerUser), tools::UserChange::Kind::kDelete}, source.access());
+  try {
+    delete_peer_login(source);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("{} is unpaired, but may still have the user {}, so run this again. As for that user: {}",
+                    name, kPeerUser, error.what()));
+  }
   fmt::print("{} has no standby.\n", name);
 }
 

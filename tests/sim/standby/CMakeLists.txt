@@ -1,6 +1,6 @@
 # A standby's rules are compiled once more here, with their broken variants. The linker takes these objects in place
 # of the library's.
-set(machines ${src}/keyspace/mirror.cpp ${src}/keyspace/pairing_steps.cpp)
+set(machines ${src}/keyspace/mirror.cpp ${src}/keyspace/pairing_steps.cpp ${src}/keyspace/role_check.cpp)
 file(GLOB harness CONFIGURE_DEPENDS *.cpp)
 
 add_custom_command(

@@ -1,6 +1,7 @@
 // Each rule has a story that ends well, unless the rule's switch is broken.
 #include <gtest/gtest.h>
 
+#include "keyspace/role_check.h"
 #include "sim/seed_tests.h"
 #include "sim/standby/pair.h"
 
@@ -109,6 +110,89 @@ bool recovered_old_source_needs_a_copy(Pair& pair) {
   return promoted && !swaps(pair);
 }
 
+constexpr feed::Lineage kRecovery{7};
+
+// A new primary whose data is from before any promotion.
+RoleCheck first_source(feed::Lineage recovery = {}, bool vouched_for = false) {
+  Pairings stored;
+  stored.set(SlotSet::all(), {.peer = kStandbySide});
+  return {stored, SlotSet::all(), recovery, vouched_for};
+}
+
+RoleCheck after_asking(RoleCheck source, Pair& pair) {
+  source.hear({kStandbySide, SlotSet::all(), pair.standby.pairings()}, kSourceSide, kRecovery);
+  return source;
+}
+
+bool serves(const RoleCheck& roles) { return roles.unchecked().empty() && roles.ended().empty(); }
+
+bool restarted_source_asks_first(Pair& pair) {
+  return !serves(first_source()) && serves(after_asking(first_source(), pair)) &&
+         serves(first_source({}, true));
+}
+
+bool source_stops_before_it_can_write(Pair& pair) {
+  return promote(pair, kSeize, 100) && !serves(after_asking(first_source({}, true), pair));
+}
+
+bool doubts_pass_to_the_heir(Pair& pair) {
+  return !first_source().vouches() && after_asking(first_source(), pair).vouches() &&
+         promote(pair, kSeize, 100) && !after_asking(first_source(), pair).vouches();
+}
+
+bool only_a_restarted_source_stops_waiting(Pair& pair) {
+  RoleCheck recovered = first_source(kRecovery);
+  RoleCheck restarted(after_asking(recovered, pair).known(), SlotSet::all(), kRecovery, false);
+  recovered.stop_waiting();
+  restarted.stop_waiting();
+  return !serves(recovered) && serves(restarted);
+}
+
+bool recovered_source_keeps_its_promise(Pair& pair) {
+  return pair.take({.kind = kStop, .generation = Generation(100)}) &&
+         !serves(after_asking(first_source(kRecovery), pair));
+}
+
+bool recovered_old_source_follows(Pair& pair) {
+  return promote(pair, kTake, 100) && after_asking(first_source(kRecovery), pair).known().at(0).is_standby();
+}
+
+bool recovered_new_source_leads_again(Pair& pair) {
+  RoleCheck roles(pair.standby.pairings(), SlotSet::all(), kRecovery, false);
+  Pairings theirs;
+  theirs.set(SlotSet::all(), {.peer = kStandbySide,
+                              .role = Pairing::Role::kStandby,
+                              .promised = Generation(100),
+                              .generation = Generation(100)});
+  roles.hear({kSourceSide, SlotSet::all(), theirs}, kStandbySide, kRecovery);
+  const Pairing slot = roles.known().at(0);
+  return slot.is_source() && slot.token(Epoch(1), 1) > 100;
+}
+
+bool recovered_standby_catches_up_before_a_planned_promotion(Pair& pair) {
+  std::string entries;
+  keyspace::describe(RoleCheck(pair.standby.pairings(), SlotSet::all(), kRecovery, false).known(), entries);
+  if (!pair.standby.apply(entries)) return false;
+  pair.write("confirmed");
+  pair.restart();
+  return !promote(pair, kTake, 100) && pair.mirror->places().empty() && pair.serve_copies() &&
+         pair.has("confirmed") && promote(pair, kTake, 200);
+}
+
+bool turning_round_leaves_a_trace(Pair& pair) {
+  return promote(pair, kSeize, 200) && pair.take({.kind = kStop, .generation = Generation(301)}) &&
+         pair.take({.kind = kTurn, .generation = Generation(301)}) &&
+         pair.standby.pairings().at(0).replaced > Generation(200);
+}
+
+bool heir_with_a_new_standby_still_stops_its_rival(Pair& pair) {
+  const bool promoted = promote(pair, kSeize, 100);
+  RoleCheck heir(pair.standby.pairings(), SlotSet::all(), {}, true), rival = first_source({}, true);
+  heir.take({kLead, kStandbySide, Side(5)}, {});
+  rival.hear({kStandbySide, SlotSet::all(), heir.known()}, kSourceSide, {});
+  return promoted && !serves(rival);
+}
+
 const std::map<std::string, bool (*)(Pair&)> kStories{
     {"B2_atomic", cursor_goes_with_its_changes},
     {"B2_role", promoted_slot_takes_no_batch},
@@ -121,6 +205,16 @@ const std::map<std::string, bool (*)(Pair&)> kStories{
     {"B8_saved", late_turn_drops_no_unsaved_write},
     {"B9_halt", recovered_source_replaces_nothing_unasked},
     {"B9_swap", recovered_old_source_needs_a_copy},
+    {"B11_start", restarted_source_asks_first},
+    {"B11_unwritten", source_stops_before_it_can_write},
+    {"B11_vouch", doubts_pass_to_the_heir},
+    {"B11_patient", only_a_restarted_source_stops_waiting},
+    {"B12_promise", recovered_source_keeps_its_promise},
+    {"B12_follow", recovered_old_source_follows},
+    {"B12_lead", recovered_new_source_leads_again},
+    {"B12_behind", recovered_standby_catches_up_before_a_planned_promotion},
+    {"B13_replaced", turning_round_leaves_a_trace},
+    {"B14_heir", heir_with_a_new_standby_still_stops_its_rival},
 };
 
 class StandbyRule : public ::testing::TestWithParam<std::string> {

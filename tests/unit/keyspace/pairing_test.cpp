@@ -60,5 +60,18 @@ TEST_F(PairingSteps, AHaltedSlotIsPromotedOnlyByForce) {
   EXPECT_FALSE(slot.halted);
 }
 
+TEST(ForcedGeneration, IsHigherAtTheSideThatIsForcedLast) {
+  constexpr std::uint64_t kClock = 1'800'000'000'000'000, kMinute = 60'000'000, kBallots = 1000;
+  const Side east{1}, west{3};
+  std::uint64_t known = 0;
+  for (int forced_before = 0; forced_before < 3; ++forced_before) {
+    // The first side also knows of a planned promotion that the second has missed.
+    const Generation first = forced_generation(west, east, known + 100'000'000, kClock);
+    const Generation last = forced_generation(east, west, known, kClock + kMinute);
+    EXPECT_GT(last.value, first.value + kBallots);
+    known = last.value;
+  }
+}
+
 }  // namespace
 }  // namespace quorate::standby

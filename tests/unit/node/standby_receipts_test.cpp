@@ -28,5 +28,15 @@ TEST(StandbyReceipts, SlotsThatHaveLeftCountForEarlierWrites) {
   EXPECT_TRUE(receipts.cover({100}, {200}));
 }
 
+TEST(StandbyReceipts, SlotsThatHaveLeftAreCoveredOnceTheStandbyKeepsUpWithTheirOwner) {
+  Receipts receipts;
+  for (Slot last = 100; last > 0; --last) receipts.follow({0, last}, {200U - last}, /*now=*/1000);
+  receipts.note({0, 1}, cursor_at(199));
+  for (const feed::Millis through : {2000, 2000, 900, 1000}) receipts.note_elsewhere({2, 100}, through);
+  EXPECT_FALSE(receipts.cover({100}, {199}));
+  receipts.note_elsewhere({2, 100}, 1001);
+  EXPECT_TRUE(receipts.cover({100}, {199}));
+}
+
 }  // namespace
 }  // namespace quorate::standby

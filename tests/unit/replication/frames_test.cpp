@@ -46,7 +46,7 @@ TEST(Reader, OnlyTheLastPartOfABatchHasItsRound) {
 TEST(Reader, SkipsTheFramesAndFieldsOfALaterRelease) {
   const std::string later_frame = framed(encoded(std::variant_size_v<Frame>) + "anything");
   const std::string later_batch =
-      encoded(Frame(Batch{}).index()) + encoded(std::string("\7\1\1\1\1\1\1 a new field"));
+      encoded(Frame(Batch{}).index()) + encoded(std::string("\7\1\1\1\1\1\1\1 a new field"));
   const std::string sent = later_frame + later_frame + framed(later_batch + "stream") + later_frame;
   Reader reader(16);
   std::string_view rest = sent;
