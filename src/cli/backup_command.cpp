@@ -144,8 +144,10 @@ void show_plan(const tools::Restore& restore) {
 
 int restore(const Arguments& arguments, const Settings& settings) {
   tools::Selection selection;
-  if (arguments.given("--until"))
-    selection.until = tools::parse_time(settings.until, os::unix_micros() / 1000);
+  if (arguments.given("--until")) {
+    const tools::Millis now = tools::cluster_time(settings.job()).value_or(os::unix_micros() / 1000);
+    selection.until = tools::parse_time(settings.until, now);
+  }
   if (arguments.given("--match")) selection.pattern = settings.pattern;
   selection.force = settings.force;
   selection.slots = chosen_slots(arguments, settings);

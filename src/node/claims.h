@@ -13,11 +13,12 @@ namespace quorate::node {
 
 // A shard's primaries issue these in rising order. They mean nothing to another shard.
 struct RunNumber {
+  ClusterId cluster;  // A recovery of the roll changes it.
   ShardId shard;
   Tenure tenure;
   std::uint64_t ticket = 0;
 
-  QUORATE_FIELDS(shard, tenure, ticket)
+  QUORATE_FIELDS(cluster, shard, tenure, ticket)
   friend auto operator<=>(const RunNumber&, const RunNumber&) = default;
 };
 
@@ -40,7 +41,9 @@ class SlotClaims {
   std::string with(const SlotClaim& claim) const;
 
  private:
-  bool issued(RunNumber run) const { return run.shard == latest_.shard && run <= latest_; }
+  bool issued(RunNumber run) const {
+    return run.cluster == latest_.cluster && run.shard == latest_.shard && run <= latest_;
+  }
 
   RunNumber latest_;
   std::vector<SlotClaim> claims_;  // In the order of their runs. No slot is in two.

@@ -198,6 +198,41 @@ def test_a_restore_clears_a_recovered_mark_on_slots_that_have_left(make_cluster,
         assert keys == []
 
 
+def test_a_recovery_ends_the_claim_of_a_restore_of_some_keys(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0)
+    seed, lost = cluster.primary(0), cluster.primary(2)
+    run = lost.call("QUORATE", "IMPORT", "OPEN")[2].encode(errors="surrogateescape")
+    claim = "QUORATE", "IMPORT", "CLAIM", run, "16383", "hold:*"
+    assert lost.call(*claim) == "OK"
+    lost.restart(empty=True)
+    wait_until(lambda: any(shard["choice"] for shard in (seed.admin("RECOVER") or {}).get("shards", [])))
+    cluster.run("recover", seed.address, "--yes", *cluster.gone())
+    wait_until(lambda: lost.call("SET", cluster.key(2), 1), "the recovered shard")
+    assert "recovered" in lost.call(*claim)
+
+
+def test_a_recovery_of_the_roll_ends_a_restores_claim(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, (survivor, other) = cluster.primary(), cluster.replicas()
+    run = primary.call("QUORATE", "IMPORT", "OPEN")[2].encode(errors="surrogateescape")
+    claim = "QUORATE", "IMPORT", "CLAIM", run, "0-16383"
+    assert primary.call(*claim) == "OK"
+    former = primary.admin("NODE")["cluster"]
+    for node in survivor, primary, other:
+        node.kill()
+    for node in primary, other:
+        node.wipe()
+    cluster.start()
+
+    def recovered():
+        cluster.run("recover", survivor.address, "--yes", *cluster.gone(), check=False)
+        return survivor.admin("NODE")["cluster"] != former
+
+    wait_until(recovered)
+    cluster.wait_healthy()
+    assert "recovered" in cluster.primary().call(*claim)
+
+
 def test_a_restore_that_pauses_inside_a_value_does_not_stop_expiry(make_cluster):
     node = make_cluster(shards=1, replicas=0).primary()
     with node.connect() as restore:

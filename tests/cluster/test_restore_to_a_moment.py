@@ -6,8 +6,8 @@ import re
 import shutil
 from types import SimpleNamespace
 
-from harness import wait_until
-from moments import Following, History, next_moment, restore, shown, spans_in
+from harness import quorate, wait_until
+from moments import Following, History, next_moment, parsed, restore, shown, spans_in
 from test_clocks import Clocks
 
 
@@ -151,6 +151,11 @@ def test_a_stop_saves_the_last_changes_though_the_tools_clock_is_slow(make_clust
         assert backup.terminate() == 0
     cluster.run("restore", cluster.address, backup.folder, "--replace", "--yes")
     assert cluster.call("GET", "last") == "1"
+    asked = next_moment()
+    refused = quorate(
+        "restore", cluster.address, backup.folder, "--until", "1h ago", env=machine.env, check=False
+    )
+    assert parsed(re.search(r"does not cover (\S+Z)", refused.stderr)[1]) >= asked - 3_600_000
 
 
 def test_old_files_go_and_the_span_stays(make_cluster, folder):

@@ -122,3 +122,15 @@ def test_the_stream_of_changes_has_blanks_for_messages(make_cluster):
         _, _, entries, _, end = feed.call("QUORATE", "EXPORT")
     stream = entries.encode(errors="surrogateescape")
     assert b"started" not in stream and len(stream) == end - start > 5000
+
+
+def test_another_cluster_at_the_sources_address_is_not_copied(make_peers, make_cluster, follow):
+    (source,), (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
+    (other,) = make_cluster(shards=1, replicas=0).nodes
+    assert other.call("SET", "foreign", 1) == "OK" and other.terminate() == 0
+    migration = ready(follow, [source], [peer])
+    source.kill()
+    other.port = source.port
+    other.start()
+    wait_until(lambda: "a node of another cluster" in migration.log() or peer.call("DBSIZE"), "an outcome")
+    assert peer.call("DBSIZE") == 0

@@ -34,6 +34,7 @@ constexpr std::size_t kLargestImport = 600 << 20;
 constexpr std::size_t kLargestInParts = 1100 << 20;  // An entry may be as long as the longest request.
 constexpr std::string_view kRestoring = text_of(resp::Reason::kExportWhileRestoring);
 constexpr std::string_view kNotServed = "ERR An entry is for a slot that this node does not serve";
+constexpr std::string_view kRecoveredSince = "ERR This shard has been recovered since the restore began";
 constexpr std::string_view kMalformed = "ERR The entries are malformed";
 constexpr std::string_view kOutOfMemory = text_of(resp::Reason::kOutOfMemory);
 // A full node takes entries that hold only this, which empties a slot.
@@ -142,7 +143,8 @@ void execute(Call& call, std::string imported) {
 
 RunNumber latest_run(const Call& call) {
   const replication::View& view = *backup_parts(call).replica.view();
-  return {view.shard, view.tenure, backup_parts(call).imports.last_ticket()};
+  return {families_of(call).cluster.service.router.routing().cluster, view.shard, view.tenure,
+          backup_parts(call).imports.last_ticket()};
 }
 
 RunNumber issue_run(const Call& call) {
@@ -168,15 +170,24 @@ std::optional<SlotSet> read_slots(std::string_view text) try {
   return std::nullopt;
 }
 
+// A recovery may have kept a run's claim, and only some of what the run had written.
+bool refuse_claim(Call& call, const SlotClaim& claim) {
+  const RunNumber latest = latest_run(call);
+  if (claim.run.shard != latest.shard) return call.fail("ERR Those slots have moved to another shard"), true;
+  if (claim.run.cluster != latest.cluster || claim.run.tenure < backup_parts(call).replica.view()->recovery)
+    return call.fail(kRecoveredSince), true;
+  if (!claims_of(call).allow(claim)) return call.fail(text_of(resp::Reason::kNoRestore)), true;
+  return false;
+}
+
 // CLAIM run slots [pattern] begins each connection of a restore.
 void claim_slots(Call& call) {
   const std::optional<RunNumber> run = decoded<RunNumber>(call[3]);
   const std::optional<SlotSet> slots = read_slots(call[4]);
   if (!run || !slots) return call.fail(kSyntaxError);
   if (call.session.gateway) return call.fail("ERR A gateway's link cannot claim slots");
-  if (run->shard != latest_run(call).shard) return call.fail("ERR Those slots have moved to another shard");
   const SlotClaim claim{*run, *slots};
-  if (!claims_of(call).allow(claim)) return call.fail(text_of(resp::Reason::kNoRestore));
+  if (refuse_claim(call, claim)) return;
   grant(call, claim);
   client_of(call).extras().importing.claim = claim;
   client_of(call).extras().importing.pattern = call.size() == 6 ? std::optional(call[5]) : std::nullopt;
@@ -203,8 +214,7 @@ bool refuse_after_recovery(Call& call) {
   const std::optional<Tenure> recovery = call.executor.host().latest_recovery();
   const auto began = parse_decimal<std::uint64_t>(call[3].substr(0, call[3].find('-')));
   if (recovery && (!began || Tenure(*began) >= *recovery)) return false;
-  call.fail(recovery ? "ERR This shard has been recovered since the restore began"
-                     : "TRYAGAIN This node has only just taken over");
+  call.fail(recovery ? kRecoveredSince : "TRYAGAIN This node has only just taken over");
   return true;
 }
 
@@ -452,8 +462,8 @@ void import(Call& call) {
   if (families_of(call).size.settings.read_only)
     return call.fail("ERR This cluster is set to read-only, and imports nothing; see quorate unfence");
   // M2: every step passes this check, so a run that a later one has overtaken changes nothing more.
-  if (const auto& claim = client_of(call).extras().importing.claim; claim && !claims_of(call).allow(*claim))
-    return call.fail(text_of(resp::Reason::kNoRestore));
+  if (const auto& claim = client_of(call).extras().importing.claim; claim && refuse_claim(call, *claim))
+    return;
   if (call.size() == 3 && !call.is(2, "open")) return import_entries(call);
   if (call.size() == 3) return open_restore(call);
   if (call.is(2, "claim") && (call.size() == 5 || call.size() == 6)) return claim_slots(call);

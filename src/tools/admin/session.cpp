@@ -10,6 +10,13 @@ namespace {
 
 constexpr Duration kTimeout = 10s;
 
+// A recovery of the roll keeps this half of a cluster's id.
+std::string lasting_id_in(const Json& report) {
+  constexpr std::size_t kLastingDigits = 8;
+  const Json id = report.value("cluster", Json());
+  return id.is_string() ? id.get<std::string>().substr(0, kLastingDigits) : "";
+}
+
 }  // namespace
 
 std::vector<Address> live_nodes(const Json& status) {
@@ -28,6 +35,18 @@ Session::Session(const Address& address, client::Access access)
   if (nodes_.empty()) nodes_.push_back(address);
 }
 
+client::Access Session::bound_access() const {
+  client::Access access = access_;
+  access.vet = [own = lasting_id_in(status_)](client::Client& node) {
+    if (own.empty()) return;
+    resp::Reply report = node.call({"QUORATE", "NODE"});
+    if (report.is_error()) report = node.demand({"QUORATE", "STATUS"});  // A user may have only this right.
+    if (const std::string id = lasting_id_in(Json::parse(report.text)); !id.empty() && id != own)
+      throw client::ConnectionError(node.address().text() + " is now a node of another cluster");
+  };
+  return access;
+}
+
 const Json& Session::refresh(Duration patience) {
   const auto is_isolated = [](const Json& problem) { return problem.at("kind") == "isolated"; };
   for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(100ms)) {
@@ -41,7 +60,7 @@ const Json& Session::refresh(Duration patience) {
 
 Json Session::ask(const std::string& verb, const Json& arguments) {
   for (std::size_t failures = 0;; ++failures) try {
-      if (!client_) client_.emplace(nodes_[next_++ % nodes_.size()], access_, kTimeout);
+      if (!client_) client_.emplace(nodes_[next_++ % nodes_.size()], bound_access(), kTimeout);
       return administer(*client_, verb, arguments);
     } catch (const client::ConnectionError&) {
       client_.reset();

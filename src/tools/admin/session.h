@@ -25,6 +25,8 @@ class Session {
   const Json& status() const { return status_; }
   const std::vector<Address>& nodes() const { return nodes_; }
   const client::Access& access() const { return access_; }
+  // An address may pass to another cluster's node at any time. This access refuses to connect to such a node.
+  client::Access bound_access() const;
 
  private:
   client::Access access_;

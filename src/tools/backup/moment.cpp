@@ -71,7 +71,9 @@ FollowedBackup::FollowedBackup(std::filesystem::path folder, SlotSet wanted)
     // The list is read first, since a running backup only adds to what it names.
     const std::optional<std::vector<TrackState>> listed = share.last_listed();
     if (listed) std::ranges::copy(without_false_futures(*listed), std::back_inserter(last_listed_));
-    for (TrackState& track : without_false_futures(share.tracks(damage_))) {
+    const std::vector<TrackState> found = share.tracks(damage_);
+    recovered_ = recovered_ | recovered_since(0, found);
+    for (TrackState& track : without_false_futures(found)) {
       ends_in_damage_ |= !listed && !(track.live_slots() & wanted_).empty();
       tracks_.emplace_back(share, std::move(track));
     }
@@ -110,23 +112,6 @@ std::vector<FollowedBackup::Span> FollowedBackup::spans() const {
   return spans;
 }
 
-// A recovery ends its slots' track, and the next track is of another lineage.
-SlotSet FollowedBackup::recovered_slots() const {
-  std::vector<std::optional<feed::Lineage>> newest(kSlotCount);
-  SlotSet recovered;
-  for (const auto& [share, track] : tracks_) {
-    for (const TrackState::Reach& reach : track.reaches) {
-      bool differs = false;
-      reach.slots.for_each([&](Slot slot) {
-        if (!newest[slot]) newest[slot] = reach.cursor.lineage();
-        differs |= newest[slot] != reach.cursor.lineage();
-      });
-      if (reach.lost && differs) recovered = recovered | reach.slots;
-    }
-  }
-  return recovered;
-}
-
 Millis FollowedBackup::latest() const {
   const std::vector<Span> all = spans();
   if (all.empty()) throw std::runtime_error(describe());
@@ -137,7 +122,7 @@ Millis FollowedBackup::latest() const {
   for (const TrackState& track : last_listed_)
     for_each_end(track,
                  [&](Slot slot, Millis end) { cut_short |= end > reached[slot] && wanted_.contains(slot); });
-  if (!cut_short && (wanted_ - recovered_slots()).empty()) {
+  if (!cut_short && (wanted_ - recovered_).empty()) {
     throw std::runtime_error(
         fmt::format("those slots have been recovered, so their latest state lacks whatever the recovery "
                     "lost. Nothing was "

@@ -26,13 +26,13 @@ class FollowedBackup {
   std::vector<EntrySource> sources_at(Millis time) const;
 
  private:
-  SlotSet recovered_slots() const;
   SlotSet uncovered_at(Millis time) const;
 
   const std::filesystem::path folder_;
   const SlotSet wanted_;
   std::vector<std::pair<ShareFolder, TrackState>> tracks_;  // Newest first.
   std::vector<std::string> damage_;
+  SlotSet recovered_;
   std::vector<TrackState> last_listed_;  // By each share's newest file.
   bool ends_in_damage_ = false;          // Such a file of a wanted share cannot be read.
 };

@@ -24,15 +24,6 @@ constexpr std::uint64_t kUsualKeysBesideAPut = 20'000;
 constexpr std::uint64_t kLargestBriefPut = 64 << 20;
 constexpr std::uint64_t kLargestPut = 1 << 30;
 
-// One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own. If its
-// user may not ask, it leaves all expiry to the nodes.
-keyspace::UnixMillis cluster_time(const BackupJob& job) {
-  const resp::Reply time = client::Client(job.seed, job.access, kBackupTimeout).call({"TIME"});
-  return time.is_error()
-             ? 0
-             : std::stoll(time.elements.at(0).text) * 1000 + std::stoll(time.elements.at(1).text) / 1000;
-}
-
 // Whether restores that have stopped are all that holds a resharding up, so that no slot moves.
 bool waits_for_restores(const Json& status) {
   bool waits = false;
@@ -48,10 +39,13 @@ bool waits_for_restores(const Json& status) {
 
 }  // namespace
 
+// One clock that runs ahead must not expire keys, so the tool takes the earlier of the cluster's and its own.
+// If its user may not ask, it leaves all expiry to the nodes.
 Restore::Restore(BackupJob job, Selection selection, bool replace)
     : job_(bound_to_its_cluster(std::move(job))),
       replace_(replace),
-      contents_(job_, std::move(selection), std::min(cluster_time(job_), os::unix_micros() / 1000)) {
+      contents_(job_, std::move(selection),
+                std::min(cluster_time(job_).value_or(0), os::unix_micros() / 1000)) {
   for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, slots())) {
     const SlotSet restored = shard.slots & slots();
     if (restored.empty()) continue;
@@ -146,6 +140,10 @@ Importer Restore::importer_for(const Target& target) const {
   return {*target.primary, job_.access, {target.run, target.restored, contents_.pattern()}};
 }
 
+void Restore::claim_shards() const {
+  client::fan_out(targets_.size(), [&](std::size_t index) { importer_for(targets_[index]).claim(); });
+}
+
 void Restore::begin(Target& target) const {
   target.token = importer_for(target).begin(target.restored, replace_);
 }
@@ -162,7 +160,7 @@ void Restore::run(BackupProgress& progress) {
   check();  // The operator may have taken a while to agree.
   progress.shards = contents_.parts().size();
   try {
-    client::fan_out(targets_.size(), [&](std::size_t index) { importer_for(targets_[index]).claim(); });
+    claim_shards();
     contents_.pattern() ? put_matching_keys(progress) : replace_slots(progress);
   } catch (const Overtaken&) {
     throw;
@@ -203,6 +201,7 @@ void Restore::put_matching_keys(BackupProgress& progress) {
   const auto goes_first = [&](Slot slot) { return tight && matching_.live_bytes(slot) > saved_bytes(slot); };
   if (tight) put_slots(progress, goes_first);
   put_slots(progress, std::not_fn(goes_first));
+  claim_shards();  // One that was done early may have been recovered since.
 }
 
 // A request ends with a slot, so that keys which share a hash tag change together.

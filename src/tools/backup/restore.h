@@ -36,6 +36,7 @@ class Restore {
  private:
   Importer importer_for(const Target& target) const;
   void check(const Target& target) const;
+  void claim_shards() const;
   void begin(Target& target) const;
   void end(const Target& target) const;
   // Returns those that may lack some of their data.

@@ -19,23 +19,17 @@ client::SlotMap fetch_map(const std::vector<Address>& nodes, const client::Acces
   }
 }
 
-// A recovery of the roll keeps this half of a cluster's id.
-std::string lasting_id_in(const Json& report) {
-  constexpr std::size_t kLastingDigits = 8;
-  const Json id = report.value("cluster", Json());
-  return id.is_string() ? id.get<std::string>().substr(0, kLastingDigits) : "";
-}
-
 }  // namespace
 
 BackupJob bound_to_its_cluster(BackupJob job) {
-  job.access.vet = [own = lasting_id_in(Session(job.seed, job.access).status())](client::Client& node) {
-    resp::Reply report = node.call({"QUORATE", "NODE"});
-    if (report.is_error()) report = node.demand({"QUORATE", "STATUS"});  // A user may have only this right.
-    if (const std::string id = lasting_id_in(Json::parse(report.text)); !id.empty() && id != own)
-      throw client::ConnectionError(node.address().text() + " is now a node of another cluster");
-  };
+  job.access = Session(job.seed, job.access).bound_access();
   return job;
+}
+
+std::optional<std::int64_t> cluster_time(const BackupJob& job) {
+  const resp::Reply time = client::Client(job.seed, job.access, kBackupTimeout).call({"TIME"});
+  if (time.is_error()) return std::nullopt;
+  return std::stoll(time.elements.at(0).text) * 1000 + std::stoll(time.elements.at(1).text) / 1000;
 }
 
 std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access,

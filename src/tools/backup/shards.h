@@ -10,9 +10,11 @@ inline constexpr Duration kBackupTimeout = 30s;
 
 using ShardSlots = client::SlotMap::Shard;
 
-// An address may pass to another cluster's node at any time. The job that this returns connects only to nodes
-// of the cluster that its seed has now, or of none.
+// The job with Session::bound_access() for the cluster that its seed has now.
 BackupJob bound_to_its_cluster(BackupJob job);
+
+// In milliseconds since 1970. None if the job's user may not ask.
+std::optional<std::int64_t> cluster_time(const BackupJob& job);
 
 // Asks the first of `nodes` that answers, and then sets `nodes` to all that it lists. Only shards with a live
 // primary are returned, and it throws unless they have the `needed` slots.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cinttypes>
+#include <ranges>
 
 #include "base/numbers.h"
 #include "storage/block.h"
@@ -62,6 +63,24 @@ SlotSet TrackState::live_slots() const {
     if (!reach.lost) slots = slots | reach.slots;
   }
   return slots;
+}
+
+// A recovery ends its slots' track, and the next track is of another lineage.
+SlotSet recovered_since(Millis time, const std::vector<TrackState>& tracks) {
+  std::vector<std::optional<feed::Lineage>> next(kSlotCount);
+  SlotSet recovered;
+  for (const TrackState& track : std::views::reverse(tracks)) {
+    for (const TrackState::Reach& reach : track.reaches) {
+      const feed::Lineage own = reach.cursor.lineage();
+      bool differs = false;
+      reach.slots.for_each([&](Slot slot) {
+        differs |= next[slot].value_or(own) != own;
+        next[slot] = track.from >= time ? std::optional(own) : std::nullopt;
+      });
+      if (reach.lost && differs) recovered = recovered | reach.slots;
+    }
+  }
+  return recovered;
 }
 
 std::vector<ShareFolder> ShareFolder::all_in(const fs::path& backup) {
@@ -200,10 +219,12 @@ void ShareFolder::prune(Millis horizon, const std::vector<TrackState>& growing) 
   std::vector<std::string> damage;
   const std::vector<TrackState> all = tracks(damage);
   SlotSet newer;
+  // The tracks from before a recovery may be the only copy of their keys, however long the shard was down.
+  const SlotSet recovered = recovered_since(horizon, all);
   TrackId newest_removed;
   for (auto track = all.rbegin(); track != all.rend(); ++track) {
     const bool replaced = std::ranges::all_of(track->reaches, [&](const TrackState::Reach& reach) {
-      return reach.cursor.through < horizon && (reach.slots - newer).empty();
+      return reach.cursor.through < horizon && (reach.slots - (newer - recovered)).empty();
     });
     if (replaced && std::ranges::count(growing, track->id, &TrackState::id) == 0 &&
         remove_unless_pinned(path_ / base_name(track->id)))

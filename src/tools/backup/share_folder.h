@@ -45,6 +45,9 @@ struct TrackState {
   QUORATE_FIELDS(id, base_bytes, from, reaches, bytes_here, changes_bytes)
 };
 
+// The slots that have been through a recovery from that time on. The tracks are oldest first.
+SlotSet recovered_since(Millis time, const std::vector<TrackState>& tracks);
+
 class ShareFolder {
  public:
   struct Section {

@@ -109,6 +109,7 @@ Side::Side(const Address& seed, client::Access access, Use use) : seed_(seed), a
                                                  : "Redis " + server["redis_version"];
   if (is_quorate()) {
     rdb_version_ = rdb::kValkey90;
+    access_ = tools::Session(seed, access_).bound_access();
   } else {
     // This is the one payload that a server gives without being written to.
     const resp::Reply functions = client.call({"FUNCTION", "DUMP"});

@@ -27,7 +27,8 @@ class Moment : public testing::Test {
 
   // With an empty base, and one file of changes.
   void save_track(Millis from, Millis through, bool lost, const std::vector<feed::Batch>& batches = {}) {
-    ShareFolder::Section section{{{++files_, 1}, 0, from, {{slots_, {.through = through}, lost}}}};
+    ShareFolder::Section section{
+        {{++files_, 1}, 0, from, {{slots_, {.through = through, .recoveries = recoveries_}, lost}}}};
     for (const feed::Batch& batch : batches) section.batches += encoded(batch);
     section.track.bytes_here = section.batches.size();
     storage::PartWriter(share_.path(), ShareFolder::base_name(section.track.id)).finish(slots_);
@@ -39,6 +40,7 @@ class Moment : public testing::Test {
   const std::filesystem::path folder_ = testing::TempDir() + "moment-" + std::to_string(::getpid());
   const ShareFolder share_{folder_, slots_};
   std::uint64_t files_ = 0;
+  std::uint64_t recoveries_ = 0;
 };
 
 TEST_F(Moment, ClocksThatRanAheadLeaveNoClaimOnTheFuture) {
@@ -57,6 +59,16 @@ TEST_F(Moment, AnOldTrackGoesOnlyOnceANewerOneHasItsSlots) {
   EXPECT_THROW(backup().sources_at(100), std::runtime_error);
   share_.prune(100);
   EXPECT_THAT(backup().spans(), ElementsAre(FieldsAre(201, 210)));
+  EXPECT_THAT(share_.files(), ElementsAre(2));
+}
+
+TEST_F(Moment, ATrackThatARecoveryEndedIsKeptForTheWholeSpanAfterThat) {
+  save_track(10, 20, true);
+  ++recoveries_;
+  save_track(200, 210, false);
+  share_.prune(100);
+  EXPECT_THAT(share_.files(), ElementsAre(1, 2));
+  share_.prune(201);
   EXPECT_THAT(share_.files(), ElementsAre(2));
 }
 
