@@ -38,7 +38,12 @@ def test_reshard_takes_no_word_from_a_node_that_is_cut_off(make_cluster):
 
 
 def test_an_emptied_shard_does_not_retire_once_it_is_wanted_again(make_cluster, folder):
-    cluster = make_cluster(shards=3, replicas=0, node_timeout="60s")
+    cluster = make_cluster(shards=3, replicas=0, node_timeout="60s", start=False)
+    for digit, node in zip("123", cluster.nodes):  # The voter with the lowest id is the rebalancer.
+        node.dir.mkdir()
+        (node.dir / "node-id").write_text(digit * 40 + "\n")
+    cluster.start()
+    cluster.create(3, 0)
     emptied = cluster.primary(2)
     with Following(cluster, folder / "backup") as backup:  # A followed shard retires 10 s late.
         backup.wait_saved()
