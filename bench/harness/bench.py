@@ -78,8 +78,5 @@ class Bench(BenchRun):
             "connections": 24,
             "duration": 900,
         }
-        if options.get("rate") != 0:
-            # With one request for each connection, replies that take 12 ms would keep the rest from being sent.
-            light["pipeline"] = 8
         stem = Path(tempfile.mkdtemp(prefix="bench-", dir=folder)) / "bench"
         super().__init__([*addresses, *flags(light | options)], stem, env)
