@@ -6,6 +6,6 @@
 
 **Cause.** Arguments were hidden only if the outermost command was known to take a secret.
 
-**Fix.** `shown_arguments` shows only the words that it understands to be harmless. It hides all behind an unknown subcommand, and judges the command inside `ONCE` by itself. The other commands that hold a command hide it. `ACL SETUSER` makes no user whose name begins like a password rule.
+**Fix.** `shown_arguments` shows only the words that it understands to be harmless. It hides all behind an unknown subcommand, and judges the command inside `ONCE` by itself. The other commands that hold a command hide it. No user is made whose name begins like a password rule. The first version missed `quorate user` and unknown verbs of `QUORATE`, as a model tester showed.
 
 **Test.** `tests/cluster/test_hidden_secrets.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_node_measures_its_disk_for_each_plan` in `tests/cluster/test_full_disks.py`.
 
-**Cost.** `SIZES` waits behind a settings file that hangs, since errands run in order.
+**A bug in the first version.** It measured on the thread that reads the files of settings, so a model tester made `reshard` fail with an ACL file that hung. It now uses the folder's thread. `test_a_plan_does_not_wait_for_a_file_of_settings` shows that.

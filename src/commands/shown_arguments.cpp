@@ -9,7 +9,7 @@ namespace {
 // mistyped command that takes a password.
 std::size_t harmless_words(const Table& table, const Command* command, Args args, bool only_name) {
   if (command == nullptr) return 0;
-  if (only_name || command->has(kSecret) || command->handler == nullptr)
+  if (only_name || command->has(kSecret) || command->subcommand_count != 0)
     return container_name(*command) == command->name ? 1 : 2;
   const auto inner_at = static_cast<std::size_t>(command->keys.inner_at);
   if (inner_at == 0 || inner_at >= args.size()) return args.size();

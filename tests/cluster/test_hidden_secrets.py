@@ -3,7 +3,9 @@
 MISTAKES = [
     "ACL SETUSR trips on >very-secret",
     "ACL SETUSER >very-secret",
+    "ACL SHARE >very-secret 1 SET on",
     "ACL very-secret",
+    "QUORATE STANDBI CONTACT very-secret",
     "CONFIG SETT requirepass very-secret",
     "ONCE token 60 AUTH very-secret",
     "ONCE token 60 AUHT very-secret",

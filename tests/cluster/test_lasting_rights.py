@@ -58,6 +58,9 @@ def test_rotating_the_nodes_password_changes_no_right(make_cluster, folder):
     assert node.call("FLUSHALL").code == "NOPERM" and logs_in(node, "default", "a")
     cluster.run(*user, "--remove-password-file", old)
     assert node.call("FLUSHALL").code == "NOPERM" and not logs_in(node, "default", "a")
+    write(file, "c")
+    assert "password file has changed" in refusal(cluster, "reload", cluster.address, "--password-file", new)
+    write(file, "b")
     cluster.run(*user, "--reset")
     assert cluster.call("FLUSHALL") == "OK"
 
@@ -85,6 +88,24 @@ def test_a_reload_fails_if_a_changed_line_is_outranked(make_cluster, folder, lin
     cluster.run("reload", cluster.address)
 
 
+def test_a_reset_does_not_bring_back_a_removed_password(make_cluster, folder):
+    lines = "user default on nopass ~* &* +@all\nuser trips on >{} ~* +@all"
+    users, old, new = (
+        write(folder / "users", lines.format("a")),
+        write(folder / "a", "a"),
+        write(folder / "b", "b"),
+    )
+    cluster = make_cluster(shards=1, replicas=0, acl_file=users)
+    user = "user", cluster.address, "trips"
+    cluster.run(*user, "--add-password-file", new)
+    cluster.run(*user, "--remove-password-file", old)
+    write(users, lines.format("b"))
+    assert "quorate reload" in refusal(cluster, *user, "--reset")
+    cluster.run("reload", cluster.address)
+    cluster.run(*user, "--reset")
+    assert [logs_in(cluster.nodes[0], "trips", word) for word in "ab"] == [False, True]
+
+
 def test_a_rule_is_not_taken_for_the_help_flag():
     for rule in "-hdel", "-hgetall", "-keys":
         assert quorate("user", "127.0.0.1:1", "trips", rule, check=False).returncode == 2
@@ -93,9 +114,10 @@ def test_a_rule_is_not_taken_for_the_help_flag():
 
 
 def test_repeated_rules_do_not_pile_up(make_cluster):
-    node = make_cluster(shards=1, replicas=0).nodes[0]
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.nodes[0]
     for _ in range(3):
-        assert node.call("ACL", "SETUSER", "trips", "+get", "-@read", "+GET", "+set", "-set") == "OK"
+        cluster.run("user", cluster.address, "trips", "+get -@read +GET +set -set")
     assert "user trips off resetchannels -@all -@read +get -set" in node.call("ACL", "LIST")
 
 

@@ -1,5 +1,6 @@
 """reshard and drain report only what has happened."""
 
+import os
 import time
 
 from harness import wait_until
@@ -39,7 +40,7 @@ def test_reshard_takes_no_word_from_a_node_that_is_cut_off(make_cluster):
 
 def test_an_emptied_shard_does_not_retire_once_it_is_wanted_again(make_cluster, folder):
     cluster = make_cluster(shards=3, replicas=0, node_timeout="60s", start=False)
-    for digit, node in zip("123", cluster.nodes):  # The voter with the lowest id is the rebalancer.
+    for digit, node in zip("321", cluster.nodes):  # The voter with the lowest id is the rebalancer.
         node.dir.mkdir()
         (node.dir / "node-id").write_text(digit * 40 + "\n")
     cluster.start()
@@ -68,6 +69,18 @@ def test_no_plan_is_made_for_a_shard_that_cannot_be_measured(make_cluster):
     wait_until(lambda: [node["role"] for node in asked.admin("STATUS")["nodes"]].count("primary") == 2)
     done = cluster.run("reshard", asked.address, "--shards", 1, "--plan", check=False)
     assert done.returncode == 1 and "shard 0 has no primary" in done.stderr
+
+
+def test_a_plan_does_not_wait_for_a_file_of_settings(make_cluster, folder):
+    users = folder / "users"
+    users.write_text("user default on nopass ~* &* +@all")
+    cluster = make_cluster(shards=1, replicas=0, acl_file=users)
+    users.unlink()
+    os.mkfifo(users)
+    with cluster.primary().connect() as loader:
+        loader.send(("ACL", "LOAD"))
+        with users.open("w"):  # This returns once the node is reading.
+            cluster.run("reshard", cluster.address, "--plan", timeout=30)
 
 
 def test_a_drain_that_has_begun_is_not_called_refused(make_cluster):

@@ -147,6 +147,8 @@ def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, 
         node.restart(empty=True)
         cluster.wait_healthy()
     cluster.run("set", cluster.address, "maxclients", 700)
+    for node in cluster.nodes:
+        cluster.run("user", node.address, "trips", "+get +set +get")
     for rack in ("rack-2", "rack-3", "rack-1"):
         cluster.kill(cluster.rack(rack))
         traffic.wait_served()

@@ -36,13 +36,13 @@ def test_primaries_move_to_a_zone_whose_loss_stops_no_shard(make_cluster):
 
 def test_new_nodes_of_a_zone_that_is_out_are_taken_and_other_spares_are_kept(make_cluster):
     cluster = make_region(make_cluster, "abc", shards=3)
-    kept = cluster.add_node(zone="b", host="kept")
+    kept = {cluster.add_node(zone=zone, host=f"spares-{zone}") for zone in "bddd"}
     cluster.wait_healthy()
     cluster.kill(cluster.nodes[0:9:3])
     new = {cluster.add_node(zone="a", host="new") for _ in range(2)}
     copies = lambda: {node for shard in range(3) for node in cluster.copies(shard)}  # noqa: E731
     wait_until(lambda: new <= copies(), "the new nodes to be in sync")
-    assert kept not in copies()
+    assert not kept & copies()
 
 
 def test_status_names_the_zones_whose_loss_would_stop_writes(make_cluster):

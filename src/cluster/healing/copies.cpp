@@ -33,7 +33,9 @@ void CopyPlanner::assign(Offer offer, std::optional<ShardId> shard, bool create)
 
 // Among equals, one from the rack with most spares, which keeps a choice of racks for the next shard. A shard
 // whose joiners have stalled wants a node unlike them, and gains nothing from one that has just stalled too.
-CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stalled) {
+// One of that `zone` comes before all others.
+CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stalled,
+                                           std::optional<std::string_view> zone) {
   if (census_.spares.empty()) return {};
   std::map<std::string_view, int> in_rack;
   for (const NodeEntry* node : census_.spares) ++in_rack[node->rack];
@@ -44,8 +46,9 @@ CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stal
     return group.size() < map_.min_copies() && failed[node->rack] > 1;
   };
   const NodeEntry* best = std::ranges::min(census_.spares, {}, [&](const NodeEntry* node) {
-    return std::tuple(node->stalled, may_be_lost(node), census_.spread.clash(*node, stalled),
-                      census_.spread.clash(*node, group), -in_rack[node->rack]);
+    return std::tuple(zone && node->zone != *zone, node->stalled, may_be_lost(node),
+                      census_.spread.clash(*node, stalled), census_.spread.clash(*node, group),
+                      -in_rack[node->rack]);
   });
   return best->stalled && !stalled.empty() ? Offer{} : Offer{best, &census_.spares};
 }
@@ -157,7 +160,7 @@ void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   for (const ShardId id : overdue) {
     Census::Shard& shard = census_.shards[id];
     while (shard.holders.size() < map_.copies()) {
-      const Offer offer = best_spare(shard.holders, shard.stalled);
+      const Offer offer = best_spare(shard.holders, shard.stalled, shard.awaited_zone);
       if (!offer.node || !shard.may_take(offer.node)) break;
       assign(offer, id);
     }

@@ -26,7 +26,7 @@ class CopyPlanner {
   };
 
   void assign(Offer offer, std::optional<ShardId> shard, bool create = false);
-  Offer best_spare(const Group& group, const Group& stalled = {});
+  Offer best_spare(const Group& group, const Group& stalled = {}, std::optional<std::string_view> zone = {});
   Offer best_loan(const Group& group, bool for_new_shard, const Group& stalled = {});
   bool is_short(const Census::Shard& shard) const;
   int need_for(const NodeEntry& node, const Census::Shard& shard) const;

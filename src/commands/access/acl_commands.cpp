@@ -49,9 +49,7 @@ void record_user(const Call& call, std::string_view verb, std::string_view user)
 }
 
 void setuser(Call& call) {
-  // Names are logged and listed, so a password must not become one.
-  if ((call[2].starts_with('>') || call[2].starts_with('<')) && !users_of(call).find(call[2]))
-    return call.fail("ERR The user's name must come before a password");
+  if (users_of(call).is_misplaced_password(call[2])) return call.fail(fmt::format("ERR {}", kNameComesFirst));
   if (const auto error = users_of(call).apply(call[2], call.args.subspan(3)))
     return call.fail("ERR " + *error);
   record_user(call, "changed", call[2]);

@@ -1,6 +1,5 @@
 #include "commands/access/users.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -275,12 +274,7 @@ std::string_view Users::apply_command_rule(User& user, std::string_view rule) co
       user.commands[command.id] = rule[0] == '+';
     }
   }
-  // A rule decides all that an earlier one for the same name did.
-  std::vector<std::string> kept;
-  if (!all) kept = absl::StrSplit(user.command_rules, ' ');
-  std::erase_if(kept, [&](std::string_view earlier) { return is_word(name, earlier.substr(1)); });
-  kept.push_back(lower(rule));
-  user.command_rules = fmt::format("{}", fmt::join(kept, " "));
+  user.command_rules = all ? lower(rule) : fmt::format("{} {}", user.command_rules, lower(rule));
   return {};
 }
 

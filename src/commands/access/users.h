@@ -14,6 +14,7 @@
 namespace quorate::commands {
 
 inline constexpr std::string_view kDefaultUser = "default";
+inline constexpr std::string_view kNameComesFirst = "The user's name must come before a password";
 
 struct User {
   struct KeyPattern {
@@ -75,6 +76,10 @@ class Users {
   bool erase(std::string_view name);
 
   std::shared_ptr<const User> find(std::string_view name) const;
+  // Names are logged and listed, so a password must not become one.
+  bool is_misplaced_password(std::string_view name) const {
+    return (name.starts_with('>') || name.starts_with('<')) && !find(name);
+  }
   const auto& all() const { return users_; }
 
   std::optional<Denial> check(const User& user, const Command& command, Args args) const;

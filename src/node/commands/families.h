@@ -82,6 +82,7 @@ struct FamilyParts {
   } live;
   struct Size {
     const Settings& settings;
+    net::Errands& errands;  // For the folder.
   } size;
   struct SlotStats {
     const Stats& stats;

@@ -24,7 +24,7 @@ class Survey {
       : data_(call.db),
         settings_(size_parts(call).settings),
         room_besides_free_(families_of(call).backup.replica.stats().disk_room_besides_free) {
-    families_of(call).live.errands.run(
+    size_parts(call).errands.run(
         [folder = families_of(call).cluster.folder.path()] { return storage::space_of(folder); },
         [disk = disk_](auto measured) {
           *disk = {true, measured.get()};

@@ -126,6 +126,7 @@ SharedValue LiveConfig::checked(Kind kind, std::string_view name, std::optional<
       return rule.find_first_of(" \r\n") != std::string_view::npos && rule[0] != '>' && rule[0] != '<';
     };
     require(std::ranges::none_of(*words, spaced), "a pattern cannot hold a space");
+    require(words->empty() || !executor_.users().is_misplaced_password(name), commands::kNameComesFirst);
     commands::Users trial = executor_.users().fresh();
     trial.define(name, *words);
     if (name == commands::kDefaultUser) require_closed(trial);
@@ -170,6 +171,13 @@ void LiveConfig::check_users(std::string_view password, std::string_view text) c
       return user ? *user : nobody;
     };
     const commands::User wanted = in(next);
+    // The old password may still be in force, since a rotation removes it afterwards.
+    require(password == settings_.password || shared.name != commands::kDefaultUser ||
+                !wanted.accepts(password) || !in(executor_.users()).enabled ||
+                in(executor_.users()).accepts(password),
+            "the password file has changed, but quorate user has defined the user default, and outranks the "
+            "file. "
+            "Add the new password with quorate user first");
     for (const auto same : {&commands::User::has_rights_of, &commands::User::has_passwords_of}) {
       require((wanted.*same)(in(last)) || (wanted.*same)(in(executor_.users())),
               fmt::format(

@@ -1,5 +1,6 @@
 #include "tools/admin/live_changes.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -217,9 +218,22 @@ void require_user(EveryNode& nodes, const std::string& name) {
   throw std::runtime_error(fmt::format("no node has a user named {}, so nothing was changed", shown(name)));
 }
 
+// A rule for a command or category decides all that an earlier one for the same name did. Nodes must not drop
+// those themselves, since each release has to store the same text for the same change.
+std::string without_outdone_rules(const std::string& rules) {
+  std::vector<std::string> kept;
+  for (const absl::string_view rule : absl::StrSplit(rules, ' ', absl::SkipEmpty())) {
+    if (rule[0] == '+' || rule[0] == '-') {
+      for (const char sign : {'+', '-'}) std::erase(kept, sign + std::string(rule.substr(1)));
+    }
+    kept.emplace_back(rule);
+  }
+  return absl::StrJoin(kept, " ");
+}
+
 // The user's rules as nodes would store them after this action.
 std::string try_action(EveryNode& nodes, const std::string& name, const Command& action) {
-  return nodes.ask_first(share_command("ACL", name, 0, action)).elements.at(1).text;
+  return without_outdone_rules(nodes.ask_first(share_command("ACL", name, 0, action)).elements.at(1).text);
 }
 
 // A password that is gone cannot be removed again, except by a repeat of the very change that removed it.
@@ -248,6 +262,17 @@ void require_own_password(EveryNode& nodes, const std::string& name, const std::
 } catch (const client::RefusedError&) {
   throw std::runtime_error(
       "that would lock out the password with which you logged in. Add the new one first, and log in with it");
+}
+
+// The nodes go back to their files as they last read them, which may be from before a rotation.
+void require_no_removed_password(const std::string& stored, const std::string& in_files) {
+  const std::string removed = split_removals(stored).first;
+  for (const absl::string_view hash : absl::StrSplit(removed, ' ', absl::SkipEmpty())) {
+    if (!absl::StrContains(in_files, hash)) continue;
+    throw std::runtime_error(
+        "that would bring back a password that was removed. Nothing was changed. Take it out of the nodes' "
+        "files and run quorate reload first, or add it again");
+  }
 }
 
 // A rotation of the nodes' password may end with a reset. That step is about a password, so it must not
@@ -342,6 +367,7 @@ void share_user(EveryNode& nodes, const UserChange& change, const client::Access
                                                              : try_action(nodes, change.name, action);
   if (change.name == (access.user.empty() ? "default" : access.user))
     require_own_password(nodes, change.name, rules, access.credentials.password());
+  if (change.kind == Kind::kReset) require_no_removed_password(before, rules);
   if (change.kind == Kind::kReset && change.name == "default") require_same_rights_in_rotation(before, rules);
   if (change.kind == Kind::kApplyRules) action = set_rules(rules);
   commit_user(nodes, climb(nodes, "ACL", change.name, known, action),
