@@ -19,7 +19,7 @@ RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
 PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) -DQUORATE_UNITY=$(UNITY) --log-level=WARNING
 
-.PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test releases clients client-test kubernetes-test known-test lint format clean
+.PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test releases clients client-test kubernetes kubernetes-test known-test lint format clean
 
 build:
 	@scripts/install-packages build
@@ -72,14 +72,16 @@ client-test: build clients
 	QUORATE_PEERS=build-clients/bin/valkey-server:build-redis/bin/redis-server $(PYTEST) tests/clients tests/migration
 
 # The Helm chart, under Kubernetes's own control plane. It also needs micromamba.
-kubernetes-test: build
+kubernetes-test: build kubernetes
+	$(PYTEST) tests/kubernetes $(TESTS)
+
+kubernetes:
 	@scripts/install-packages test kubernetes
 	test -x build-kubernetes/bin/helm || micromamba create -qy -p $(abspath build-kubernetes) -c conda-forge kubernetes-helm=4.2 kubernetes-server=1.34 etcd=3.4
-	$(PYTEST) tests/kubernetes $(TESTS)
 
 # Tries each open bug of docs/known-issues.md. Some load the machine on purpose, so run it alone.
 known-test: WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-known-test: build-tests clients
+known-test: build-tests clients kubernetes releases
 	$(PYTEST) -rxX tests/known $(TESTS)
 
 lint:
