@@ -21,11 +21,17 @@ class Detours::Probe final : public Link {
       : Link(dialler, node, std::move(login), resp::Protocol::kResp2, false, &first_hop) {}
 
   bool lost = false;
+  bool denied = false;
+  bool relay_is_full = false;
 
  private:
   void on_ready() override {}
   void on_reply(std::string_view /*reply*/) override {}
-  void on_lost(std::string_view /*why*/, bool /*denied*/) override { lost = true; }
+  void on_lost(std::string_view why, bool login_denied) override {
+    lost = true;
+    denied = login_denied || resp::access_denied(why);  // A relay wants the login too.
+    relay_is_full = why.starts_with("ERR ");
+  }
 };
 
 Detours::Detours(Dialler& dialler, const ShardMap& map, Directory& directory)
@@ -63,36 +69,43 @@ bool Detours::search(const Address& node, Search& search, Instant now) {
     take(node, node);
   if (!blocked) return false;
   try_way(search.direct, node, node, now);
-  if (dialler_.first_hop_to(node) != node || now < since + kSearchAfter + kHeadStartOfDirectWay) return true;
-  const Address relay = search.relayed.probe ? search.relayed.probe->first_hop() : directory_.some_node();
-  if (!may_relay(relay)) {
-    search.relayed = {};
-  } else if (try_way(search.relayed, node, relay, now)) {
-    take(node, relay);
-  }
+  if (now < since + kSearchAfter + kHeadStartOfDirectWay) return true;
+  // The relay in use is tried too, since it may fill up or lose its own path to the node.
+  const Address in_use = dialler_.first_hop_to(node);
+  const bool is_content = in_use != node && search.of_relay_in_use == Outcome::kOpen;
+  const Address relay = search.relayed.probe ? search.relayed.probe->first_hop()
+                        : is_content         ? in_use
+                                             : directory_.some_node();
+  if (!may_relay(relay)) return search.relayed = {}, true;
+  const Outcome outcome = try_way(search.relayed, node, relay, now);
+  if (outcome == Outcome::kOpen && relay != in_use)
+    take(node, relay, in_use != node && search.of_relay_in_use == Outcome::kRelayIsFull);
+  if (outcome != Outcome::kUnknown && relay == dialler_.first_hop_to(node)) search.of_relay_in_use = outcome;
   return true;
 }
 
-// True once the node has answered that way.
-bool Detours::try_way(Way& way, const Address& node, const Address& first_hop, Instant now) {
+Detours::Outcome Detours::try_way(Way& way, const Address& node, const Address& first_hop, Instant now) {
   if (!way.probe && now >= way.next_try) {
     way = {std::make_unique<Probe>(dialler_, node, directory_.login(), first_hop), now + kTryWayEvery};
   } else if (way.probe && way.probe->ready()) {
-    return way.probe.reset(), true;
+    return way.probe.reset(), Outcome::kOpen;
   } else if (way.probe && (way.probe->lost || way.probe->slow_to_greet(now) ||
                            (now >= way.next_try && way.probe->is_unacknowledged()))) {
-    way.probe.reset();
+    const std::unique_ptr<Probe> probe = std::move(way.probe);
+    if (probe->denied) directory_.note_denial();
+    return probe->relay_is_full ? Outcome::kRelayIsFull : Outcome::kClosed;
   }
-  return false;
+  return Outcome::kUnknown;
 }
 
 // A subscriber's link that still works stays where it is, since to replace it could close the subscriber.
-void Detours::take(const Address& node, const Address& first_hop) {
+void Detours::take(const Address& node, const Address& first_hop, bool keeps_links) {
   const bool direct = first_hop == node;
   direct ? void(dialler_.detours.erase(node)) : void(dialler_.detours[node] = first_hop);
   dialler_.host.warn(direct ? fmt::format("The detour to the node at {} has ended", node.text())
                             : fmt::format("Cannot reach the primary at {}, and goes through the node at {}",
                                           node.text(), first_hop.text()));
+  if (keeps_links) return;
   for (auto next = dialler_.open_links.begin(); next != dialler_.open_links.end();) {
     const auto [number, link] = *next;
     const bool stays = dialler_.subscriber_links.contains(number) && may_relay(link->first_hop());

@@ -15,6 +15,7 @@ class Detours {
 
  private:
   class Probe;
+  enum class Outcome : std::uint8_t { kUnknown, kOpen, kRelayIsFull, kClosed };
   // One way to a node.
   struct Way {
     std::unique_ptr<Probe> probe;
@@ -23,14 +24,15 @@ class Detours {
   struct Search {
     Way direct;
     Way relayed;
+    Outcome of_relay_in_use = Outcome::kOpen;
   };
 
   bool is_primary(const Address& node) const;
   bool may_relay(const Address& node) const;
   // False once the node needs no detour.
   bool search(const Address& node, Search& search, Instant now);
-  bool try_way(Way& way, const Address& node, const Address& first_hop, Instant now);
-  void take(const Address& node, const Address& first_hop);
+  Outcome try_way(Way& way, const Address& node, const Address& first_hop, Instant now);
+  void take(const Address& node, const Address& first_hop, bool keeps_links = false);
 
   Dialler& dialler_;
   const ShardMap& map_;

@@ -19,6 +19,8 @@ class Directory {
   void refresh() { suspicious_ = true; }
   // A login that a node has accepted, which serves if the present one does not.
   void offer(std::shared_ptr<Login> login);
+  // A node has refused its login on another link. Its own links stay logged in, and so would not show that.
+  void note_denial() { denied_ = true; }
   // It tries this one for its own user, once the login in use is refused.
   void use_password(std::string password);
   // A node drawn at random, from those that have answered if there are any.
