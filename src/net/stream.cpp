@@ -126,9 +126,7 @@ std::size_t Stream::unread() const {
   return in_ring + (loan_ != nullptr ? loop_.threads_->unread(*this) : os::unread_bytes(fd()));
 }
 
-bool Stream::end_was_overtaken() const {
-  return loop_.threads_->lent() > 0 && os::peer_end(fd()) != os::PeerEnd::kOpen;
-}
+bool Stream::peer_has_closed() const { return os::peer_end(fd()) != os::PeerEnd::kOpen; }
 
 void Stream::read_now() {
   char* const buffer = loop_.read_buffer_.get();

@@ -61,8 +61,7 @@ class Stream : Watcher {
   void offer_backlog();
   void pause_reading(bool paused);
   bool input_ended() const { return input_ended_; }
-  // The peer has closed, and I/O threads may have let later input of other streams overtake that news.
-  bool end_was_overtaken() const;
+  bool peer_has_closed() const;  // It asks the kernel, and so knows before input_ended() does.
 
   std::size_t buffer_bytes() const { return in_.capacity() + out_.capacity() + tls_bytes(); }
   std::size_t tls_bytes() const;

@@ -125,3 +125,15 @@ def test_a_stalled_gateways_waiters_soon_let_others_pass_and_keep_their_places(m
     for number, client in enumerate(stalled):
         with client:
             assert client.read() == ["q", str(number)]
+
+
+def test_a_node_looks_at_the_socket_although_it_has_read_the_push_first(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    consumer = block(node, node, ("BLPOP", "q", 0))
+    with node.connect() as producer:
+        assert producer.call("PING") == "PONG"
+        node.pause()
+        producer.send(("RPUSH", "q", "job"))
+        consumer.close()
+        node.resume()
+        assert producer.read() == 1 == producer.call("LLEN", "q")

@@ -5,6 +5,7 @@
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
+#include "os/peer_end.h"
 #include "os/socket.h"
 #include "resp/errors.h"
 
@@ -196,6 +197,11 @@ void Dispatcher::note_answered_elsewhere(Connection& client) {
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
+  // The element may have come while the pop waited for its turn, after its consumer had left.
+  if (client.input_ended() && request.command != nullptr && request.command->has(commands::kBlocking) &&
+      request.command->has(commands::kWrite) && !client.in_multi &&
+      os::peer_end(client.fd()) >= os::PeerEnd::kPerhapsGone) [[unlikely]]
+    return finish(client), false;
   Checks::Offer offer{client, request, executor_.need(client, request), now_};
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && offer.need.access == Access::kRead && !executor_.permits(client, request))

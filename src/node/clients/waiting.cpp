@@ -263,7 +263,6 @@ void Dispatcher::run_woken() {
   while (commands::Session* session = executor_.next_woken()) {
     auto& client = static_cast<Connection&>(*session);
     if (client.ending()) clients_.end_session(client);
-    if (client.state == State::kBlocked && client.end_was_overtaken()) on_end_of_input(client);
     if (client.state != State::kBlocked) continue;
     if (reading_ == nullptr) read_clocks();
     run_blocked(client);
@@ -273,6 +272,8 @@ void Dispatcher::run_woken() {
 // Its later requests wait for the next pass, since another client's may be in the middle of being run.
 void Dispatcher::run_blocked(Connection& client) {
   client.state = State::kRunning;
+  // The push that woke it may have been read before its close.
+  if (client.peer_has_closed()) return on_end_of_input(client);
   client.active_at = now_;
   run(client, executor_.blocked_request(client));
   if (client.state == State::kRunning) wait(client, State::kWoken);
