@@ -71,7 +71,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool on_link;           // They are held on a private link, since the nodes may give no versions.
     std::size_t count = 0;  // WATCH commands that have not failed.
     bool failed = false;
-    std::string versions;  // A GATEWAY SINCE for each that has been answered, encoded.
+    std::uint64_t failed_until = 0;  // A MULTI before this place was sent unaware that a WATCH had failed.
+    std::string versions;            // A GATEWAY SINCE for each that has been answered, encoded.
     std::uint32_t version_count = 0;
   };
   // What Turns knows of a client that has had to wait for one.

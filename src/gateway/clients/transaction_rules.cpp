@@ -9,11 +9,22 @@ namespace {
 
 constexpr std::uint32_t kMaxQueuedCommands = 1 << 20;
 
+// A failed WATCH has no effect, except on a transaction that was sent before the client could know.
+void forget_failed_watches(Client& client) {
+  const Client::Watches* const watches = client.watches.get();
+  if (watches != nullptr && watches->count == 0 && !watches->failed &&
+      client.position >= watches->failed_until)
+    client.watches.reset();
+}
+
 void multi(Call& call) {
   if (call.client.transaction) {
     call.client.transaction->rejected = true;
     return call.fail("ERR Command 'multi' not allowed inside a transaction");
   }
+  forget_failed_watches(call.client);
+  if (Client::Watches* const watches = call.client.watches.get())
+    watches->failed |= call.client.position < watches->failed_until;
   call.client.transaction =
       std::make_unique<Client::Transaction>(Client::Transaction{"*1\r\n$5\r\nMULTI\r\n"});
   call.reply.ok();
@@ -50,6 +61,7 @@ void watch(Call& call) {
     client.transaction->rejected = true;
     return call.fail("ERR Command 'watch' not allowed inside a transaction");
   }
+  forget_failed_watches(client);
   if (call.cross_slot || (client.watches && client.watches->slot != call.slot)) return call.fail(kCrossSlot);
   if (!client.watches) {
     client.watches = std::make_unique<Client::Watches>(
@@ -74,9 +86,10 @@ void watch(Call& call) {
       return reply.ok();
     }
     reply.raw(parts.front());
-    // A failed WATCH has no effect, except on a transaction that was sent before the client could know.
-    watches.failed |= client.transaction || client.socket->backlog_bytes() > 0;
-    if (--watches.count == 0 && !watches.failed) client.watches.reset();
+    --watches.count;
+    watches.failed |= client.transaction != nullptr;
+    watches.failed_until = client.socket->arrived();
+    forget_failed_watches(client);
   });
 }
 

@@ -91,6 +91,15 @@ bool Turns::refuse(Call& call, Slot slot) {
   client.unaware_of_doubt &= client.untold_failure || client.position < client.unaware_until;
   if (is_exec || call.command.has(commands::kWrite))
     client.unaware_until = std::max(client.unaware_until, client.claim->shed_until());
+  // Nothing may overtake it at its other slots either.
+  SlotSet& slots = client.claim->refused_slots;
+  if (slot == kNoSlot && (is_exec ? client.transaction->surely_writes : call.command.has(commands::kWrite)))
+    slots = SlotSet::all();
+  if (call.cross_slot)
+    parts_.table.for_each_key(call.command, call.args, [&](std::string_view key) {
+      const Slot own = key_slot(key);
+      if (!slots.contains(own)) slots = slots | SlotSet(own, own);
+    });
   call.only_if_repeat = call.has_once();
   if (call.only_if_repeat && !QUORATE_BROKEN("shed_repeat")) return true;
   if (is_exec && client.watches && !call.await_quiet()) return false;

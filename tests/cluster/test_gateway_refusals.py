@@ -1,0 +1,56 @@
+"""What a gateway's refusal means for the requests that its client had already sent."""
+
+import pytest
+from harness import Error, wait_until
+from test_overload import SHED, Flood, slow_push
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(shards=2, replicas=0, spares=1)
+
+
+def across_an_outage(cluster, first, later):
+    """Sends all in one write. The first meets a shard that is down, and the others start once it is back."""
+    gateway, node, permit = cluster.add_gateway(hold_time=1), cluster.primary(0), cluster.key(1, "permit")
+    with gateway.connect() as client:
+        wait_until(lambda: client.call("SET", cluster.key(0), "old") == "OK", "a first write")
+        node.kill()
+        wait_until(lambda: isinstance(client.call("GET", cluster.key(0)), Error), "the outage")
+        client.send(first, ("BLPOP", permit, 0), *later)
+        assert client.read().code in ("TRYAGAIN", "INDOUBT")
+        node.start()
+        wait_until(lambda: gateway.call("SET", cluster.key(0, "probe"), 1) == "OK", "the shard")
+        wait_until(lambda: gateway.call("RPUSH", permit, 1) == 1, "the permit")
+        replies = [client.read() for _ in range(len(later) + 1)]
+        wait_until(lambda: client.call("GET", cluster.key(0)) == "old", "a read of the unchanged key", 20)
+    return replies[1:]
+
+
+def test_a_transaction_does_not_run_behind_its_refused_watch(cluster):
+    key = cluster.key(0)
+    assert across_an_outage(cluster, ("WATCH", key), [("MULTI",), ("SET", key, 1), ("EXEC",)])[-1] is None
+
+
+def test_a_refused_watch_has_no_effect_on_what_is_sent_after_its_reply(cluster):
+    gateway, lost, kept = cluster.add_gateway(hold_time=5), cluster.key(0), cluster.key(1)
+    cluster.primary(0).kill()
+    assert gateway.call("GET", lost).code == "TRYAGAIN"
+    for count in range(1, 6):
+        with gateway.connect() as client:
+            assert client.call("WATCH", lost).code == "TRYAGAIN"
+            assert client.pipeline([("MULTI",), ("INCR", kept), ("EXEC",)])[-1] == [count]
+
+
+def test_nothing_overtakes_a_shed_request_at_its_other_slots(cluster):
+    for node in cluster.nodes:
+        assert node.call("ACL", "SETUSER", "flood", "on", ">secret", "~*", "+@all") == "OK"
+    flooded, other = cluster.key(0), cluster.key(1)
+
+    def batch(key, n):
+        return [slow_push(flooded + key, n), ("DEL", flooded, other), ("SET", other, n)]
+
+    with Flood(cluster.add_gateway(), batch) as flood:
+        flood.wait_for_shedding()
+    pairs = [replies[1:] for batches in flood.replies.values() for replies in batches]
+    assert [SHED, SHED] in pairs and [SHED, "OK"] not in pairs
