@@ -106,6 +106,14 @@ def cluster(make_cluster):
     return make_cluster()
 
 
+@pytest.fixture(
+    params=[0, pytest.param(Bench.RATE, marks=pytest.mark.slow)], ids=["closed-loop", "fixed-rate"]
+)
+def rate(request):
+    """Only a fixed rate builds up a backlog in an outage. A sanitizer's build cannot keep up with one."""
+    return request.param
+
+
 @pytest.fixture
 def load(make_cluster, folder):
     """load(cluster, **options) starts checked traffic, and gives a Bench whose finish() has the report."""

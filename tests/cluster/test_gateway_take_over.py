@@ -22,13 +22,14 @@ def cluster(make_cluster):
 
 
 @pytest.mark.parametrize(("io", "threads"), [("auto", 0), ("auto", 2), ("epoll", 0), ("epoll", 2)])
-def test_replacements_under_a_checked_load_cost_no_error(cluster, folder, io, threads):
+def test_replacements_under_a_checked_load_cost_no_error(cluster, folder, io, threads, rate):
     gateway = cluster.add_gateway(io=io, io_threads=threads, take_over=True)  # With none to take over from.
     workload = "get=30,set=20,incr=10,multi=10,evalsha=15,watch=15"
-    # A closed loop always has requests under way, and unlike a fixed rate it cannot outrun a slow machine.
     # The light load's requests come on idle connections.
     with (
-        contextlib.closing(Bench([gateway.address], folder, workload=workload, pipeline=4, rate=0)) as load,
+        contextlib.closing(
+            Bench([gateway.address], folder, workload=workload, pipeline=4, rate=rate)
+        ) as load,
         contextlib.closing(
             Bench([gateway.address], folder, workload=workload, pipeline=4, rate=100, keys=500)
         ) as paced,
@@ -40,6 +41,29 @@ def test_replacements_under_a_checked_load_cost_no_error(cluster, folder, io, th
             assert old.wait_down() == 0
             wait_until(lambda: gateway.metric("commands_total") > 500, "the load")  # noqa: B023
         assert load.finish()["errors_by_cause"] == paced.finish()["errors_by_cause"] == {}
+
+
+def test_a_successor_with_no_login_does_not_take_a_lone_node_for_the_cluster(make_cluster):
+    env = {"QUORATE_PASSWORD": "secret"}
+    cluster, empty = make_cluster(1, 0, env=env), make_cluster(1, 0, env=env, start=False)
+    empty.start()
+    old = cluster.add_gateway()
+    assert old.call("INCR", "n") == 1
+    new = old.start_successor(cluster, wait=False, join=empty.nodes[0].address, hold_time=2)
+    wait_until(lambda: not old.running or not new.running, "one gateway to exit")
+    assert old.running and old.call("INCR", "n") == 2
+
+
+def test_a_client_whose_first_subscription_was_refused_moves(make_cluster):
+    cluster = make_cluster(1, 0)
+    assert cluster.call("ACL", "SETUSER", "deaf", "on", ">secret", "+@all", "resetchannels") == "OK"
+    old = cluster.add_gateway()
+    with old.connect() as client:
+        assert (
+            client.call("AUTH", "deaf", "secret") == "OK" and client.call("SUBSCRIBE", "a").code == "NOPERM"
+        )
+        old.start_successor(cluster)
+        assert old.wait_down() == 0 and client.call("PING") == "PONG"
 
 
 def test_no_connection_is_refused(cluster, folder):
@@ -84,7 +108,6 @@ def test_a_client_keeps_all_that_it_has_set_up_though_the_old_gateway_is_stopped
 
 
 def test_clients_that_cannot_move_yet_are_served_by_the_old_gateway(cluster):
-    # With a tag, both gateways use one shard. PUBLISH waits only briefly for another shard's count.
     old, channel = cluster.add_gateway(), cluster.key(0, "news")
     with old.connect() as popper, old.connect() as watcher, old.connect() as subscriber:
         popper.send(("BLPOP", cluster.key(0), 0), ("PING",))

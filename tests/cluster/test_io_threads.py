@@ -18,9 +18,9 @@ def test_a_job_never_goes_to_a_consumer_that_closed_before_it_was_pushed(make_cl
             assert producer.read() == 1 and producer.call("LPOP", "jobs") == "job"
 
 
-def test_a_checked_load_outlasts_a_failover(make_cluster, load):
+def test_a_checked_load_outlasts_a_failover(make_cluster, load, rate):
     cluster = make_cluster(shards=1, io_threads=2)
-    traffic, old = load(cluster, rate=0), cluster.primary()  # A slow machine never catches up with a rate.
+    traffic, old = load(cluster, rate=rate), cluster.primary()
     paced = load(cluster, rate=100, keys=500)  # Its requests go on coming during the outage.
     traffic.wait_served()
     old.pause()

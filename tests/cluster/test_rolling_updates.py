@@ -39,9 +39,9 @@ def test_a_rolling_update_with_emptied_folders_loses_nothing(make_cluster, load)
 
 
 @pytest.mark.parametrize("racks", [2, 4], ids=["copies-share-racks", "copies-apart"])
-def test_a_whole_rack_restarts_at_once_with_no_error_and_no_full_copy(make_cluster, load, racks):
+def test_a_whole_rack_restarts_at_once_with_no_error_and_no_full_copy(make_cluster, load, racks, rate):
     cluster = make_cluster(shards=4, racks=racks)
-    traffic = load(cluster, timeout=20, rate=0)  # A fixed rate can outrun twelve nodes under a sanitizer.
+    traffic = load(cluster, timeout=20, rate=rate)
     paced = load(cluster, timeout=20, rate=100, keys=500)  # Its connections are often idle when a node stops.
     before = [node.log().count("taking a full copy") for node in cluster.nodes]
     for rack in sorted({node.rack for node in cluster.nodes}):

@@ -21,7 +21,7 @@ bool is_unattached(const Client& client, Instant now) {
       order.published, [&](const auto& each) { return now <= each.second.at + kLongestDelivery; });
   const bool unaware_of_failure =
       client.untold_failure || client.is_being_shed() || client.position < client.unaware_until;
-  return order.formers.empty() && !has_messages_under_way && !unaware_of_failure && !client.subscriber;
+  return order.formers.empty() && !has_messages_under_way && !unaware_of_failure && !client.subscribed();
 }
 
 }  // namespace
@@ -32,6 +32,8 @@ void Handover::send(const handover::Message& message, Socket* socket) {
 
 void Handover::brief() {
   share_scripts();
+  // A successor with no login of its own could not otherwise tell whether its seeds lead to a cluster.
+  if (parts_.directory.in_touch()) ask_about(*parts_.directory.login(), parts_.dialler.host.now());
   send(handover::Briefed{clients_.last_id() + kIdsLeftToOldGateway});
 }
 
@@ -92,6 +94,7 @@ void Handover::answer_questions() {
     const Login& login = *question.login;
     if (!parts_.logins.judge(question.login, question.since) || (login.accepted() && !parts_.map.known()))
       return false;
+    found_no_node_ = !login.accepted() && resp::worth_retrying(login.reason);
     if (login.accepted()) accepted_.insert(question.login);
     send(handover::Verdict{{login.user, login.password},
                            login.accepted(),

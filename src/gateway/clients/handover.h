@@ -37,6 +37,8 @@ class Handover {
   // The old gateway tells what the new one must know before it serves.
   void brief();
   bool is_briefed() const { return briefed_; }
+  // It has no map, and no node of a cluster has judged the login that the old gateway has sent.
+  bool doubts_seeds() const { return !parts_.map.known() && (!questions_.empty() || found_no_node_); }
   void pass_clients() { passing_ = true; }
   void keep_clients();
 
@@ -70,6 +72,7 @@ class Handover {
   Parts& parts_;
   Peer& peer_;
   bool briefed_ = false;
+  bool found_no_node_ = false;
   std::uint64_t shared_edition_ = 0;  // Of the scripts.
 
   // In the old gateway.

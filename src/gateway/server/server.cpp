@@ -92,7 +92,8 @@ class Server {
                            adopt(std::move(client), nullptr, introduce);
                          });
     const Instant deadline = os::now() + settings_.core.hold_time;
-    for (Instant due = turn(); !predecessor_ || !predecessor_->is_briefed() || !gateway_.ready();
+    for (Instant due = turn();
+         !predecessor_ || !predecessor_->is_briefed() || !gateway_.ready() || predecessor_->doubts_seeds();
          due = turn()) {
       if (!predecessor_)
         throw std::runtime_error(

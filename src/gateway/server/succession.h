@@ -26,6 +26,7 @@ class Succession final : Handover::Peer {
   // For the new one.
   std::vector<os::Fd> take_listeners() { return std::move(listeners_); }
   bool is_briefed() const { return handover_.is_briefed(); }
+  bool doubts_seeds() const { return handover_.doubts_seeds(); }
   void report_serving() { channel_.send({Channel::Frame::Kind::kServing}); }
 
   // No further client is passed. It ends once those that are under way have arrived.
