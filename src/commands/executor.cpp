@@ -293,6 +293,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
     parts.current.only_looks =
         !request.command->has(kAdmin | kInAnyRole) && parts.db.is_passive(request.slot);
   parts.db.begin(slot, parts.now_ms);
+  if (parts.current.only_looks) parts.db.hide_due_fields();
   Call call{*request.command, request.args, slot, parts.db, reply, parts.now_ms, session, *this, may_block};
   parts.run(call);
   parts.current.session = nullptr;

@@ -40,8 +40,17 @@ class Keyspace final : public replication::Dataset {
     entry_slot_ = slot_ = slot;
     now_ = now;
     cause_ = Cause::kCommand;
+    hides_due_fields_ = false;
     if (recorded()) forget_recorded();
   }
+  // Until the next begin(), lookups leave a hash's due fields in place, and Hash skips them. That is for a
+  // read whose deletions would be rolled back, and so be repeated by every later one.
+  void hide_due_fields() { hides_due_fields_ = true; }
+  std::optional<UnixMillis> hides_fields_due_before() const {
+    return hides_due_fields_ ? std::optional(now_) : std::nullopt;
+  }
+  // For a command that cannot skip them.
+  void delete_due_fields(std::string_view key);
   // The entries recorded since begin(), valid until the next. A read can record one too, by expiring a key.
   std::string_view end() { return recorded() ? close_entries() : std::string_view(); }
   bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }
@@ -215,6 +224,7 @@ class Keyspace final : public replication::Dataset {
   Slot slot_ = 0;
   Slot entry_slot_ = 0;
   UnixMillis now_ = 0;
+  bool hides_due_fields_ = false;
   Cause cause_ = Cause::kCommand;
   std::string entry_;
   std::string side_entries_;

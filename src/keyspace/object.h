@@ -70,6 +70,7 @@ class Object : public Counted {
   virtual UnixMillis next_deadline() const { return kNoDeadline; }
   // Removes up to `limit` parts whose deadline has passed. Returns true if the value is left empty.
   virtual bool expire_parts(UnixMillis /*now*/, std::size_t /*limit*/, Recorder /*out*/) { return false; }
+  virtual bool has_live_part(UnixMillis /*now*/) const { return true; }
 
  protected:
   Object(Object&&) = default;

@@ -1,5 +1,7 @@
 """What a standby's nodes do about recoveries, watched keys, blocked readers and a lack of memory."""
 
+import time
+
 import pytest
 from harness import wait_until
 from pairs import FOREVER, attach, await_problem, confirm, stale
@@ -119,3 +121,28 @@ def test_roles_and_each_shards_functions_outlast_a_restore(make_cluster, folder)
     standby.run("promote", standby.address)
     found = [standby.call("FCALL", name, 1, "a") == 7 for name in ("east", "west", "both", "gone", "later")]
     assert found == [True, True, True, False, False]
+
+
+def test_stale_reads_skip_due_fields_without_deleting_them(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    names = range(20_000)
+    assert source.call("HSET", "seen", "lasting", 1, *(word for name in names for word in (name, 1)))
+    assert source.call("HSET", "gone", "a", 1) and source.call("HPEXPIRE", "gone", 4000, "FIELDS", 1, "a")
+    confirm(source, "HPEXPIRE", "seen", 4000, "FIELDS", len(names), *names)
+    source.kill()
+    node = standby.primary()
+    wait_until(lambda: stale(node, "HLEN", "seen") == 1, "the deadline")
+    assert (
+        stale(node, "HGETALL", "seen")
+        == stale(node, "HSCAN", "seen", 0, "COUNT", 10**6)[1]
+        == ["lasting", "1"]
+    )
+    assert stale(node, "HTTL", "seen", "FIELDS", 2, 7, "lasting") == [-2, -1]
+    assert stale(node, "HRANDFIELD", "seen", 5) == ["lasting"] and len(stale(node, "DUMP", "seen")) < 100
+    assert stale(node, "EXISTS", "gone") == 0
+    with node.connect(timeout=10) as reader:
+        assert reader.call("STALEREADS")
+        started = time.monotonic()
+        assert reader.pipeline([("HMGET", "seen", 7, "lasting")] * 5000) == [[None, "1"]] * 5000
+        assert time.monotonic() < started + 10

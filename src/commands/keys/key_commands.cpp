@@ -110,6 +110,7 @@ void move(Call& call) {
 }
 
 void dump(Call& call) {
+  call.db.delete_due_fields(call[1]);
   const Item* item = call.db.find(call[1]);
   item == nullptr
       ? call.reply.null()

@@ -21,22 +21,28 @@ class Hash {
   bool wrong_type() const { return exists() && handle_.item->type() != Type::kHash; }
   bool exists() const { return handle_.item != nullptr; }
 
-  std::size_t size() const { return large() ? large()->size() : packed().size(); }
-  std::optional<Field> find(std::string_view name) const {
-    return large() ? large()->find(name) : packed().find(name);
+  std::size_t size() const {
+    if (!large()) return packed().size();
+    const std::optional<UnixMillis> now = keyspace_.hides_fields_due_before();
+    return large()->size() - (now ? large()->count_due(*now) : 0);
   }
-  // The hash must exist.
+  std::optional<Field> find(std::string_view name) const {
+    if (!large()) return packed().find(name);
+    const std::optional<Field> field = large()->find(name);
+    return field && is_hidden(*field) ? std::nullopt : field;
+  }
+  // The hash must exist, and have no hidden field.
   Field pick(Random& random) const {
     return large() ? large()->pick(random) : packed().at(random.below(size()));
   }
   template <typename Visit>
   void for_each(Visit visit) const {
-    large() ? large()->for_each(visit) : packed().for_each(visit);
+    large() ? large()->for_each(unless_hidden(visit)) : packed().for_each(visit);
   }
   // As HashTable::scan.
   template <typename Visit>
   std::uint64_t scan(std::uint64_t cursor, Visit visit) const {
-    if (large()) return large()->scan(cursor, visit);
+    if (large()) return large()->scan(cursor, unless_hidden(visit));
     packed().for_each(visit);
     return 0;
   }
@@ -50,6 +56,16 @@ class Hash {
   void set_deadline(std::string_view name, UnixMillis deadline);
 
  private:
+  bool is_hidden(const Field& field) const {
+    const std::optional<UnixMillis> now = keyspace_.hides_fields_due_before();
+    return now && field.deadline != kNoDeadline && field.deadline < *now;
+  }
+  template <typename Visit>
+  auto unless_hidden(Visit& visit) const {
+    return [this, &visit](const Field& field) {
+      if (!is_hidden(field)) visit(field);
+    };
+  }
   const LargeHash* large() const {
     return exists() && handle_.item->boxed() ? static_cast<LargeHash*>(&handle_.item->object()) : nullptr;
   }

@@ -101,6 +101,17 @@ bool LargeHash::expire_parts(UnixMillis now, std::size_t limit, Recorder out) {
   return fields_.empty();
 }
 
+// It counts from both ends, since usually few fields are due, or nearly all that have a deadline.
+std::size_t LargeHash::count_due(UnixMillis now) const {
+  auto late = deadlines_.rbegin();
+  std::size_t steps = 0;
+  for (auto early = deadlines_.begin(); early != deadlines_.end() && early->first < now;
+       ++early, ++late, ++steps) {
+    if (late->first < now) return deadlines_.size() - steps;
+  }
+  return steps;
+}
+
 MoveCursor LargeHash::relocate(Mover& mover, MoveCursor cursor) {
   return mover.move_table(fields_, cursor, [&](Item* item) {
     const bool expires = deadlines_.erase({item->deadline(), item}) != 0;

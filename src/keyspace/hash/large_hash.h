@@ -49,6 +49,10 @@ class LargeHash final : public Object {
     return deadlines_.empty() ? kNoDeadline : deadlines_.begin()->first;
   }
   bool expire_parts(UnixMillis now, std::size_t limit, Recorder out) override;
+  bool has_live_part(UnixMillis now) const override {
+    return deadlines_.size() < size() || deadlines_.rbegin()->first >= now;
+  }
+  std::size_t count_due(UnixMillis now) const;
 
  private:
   using Deadline = std::pair<UnixMillis, const Item*>;
