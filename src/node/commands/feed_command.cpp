@@ -19,7 +19,10 @@ class FeedOutlet {
     if (feed_.ended() && unwritten_.empty()) return reply.error("ERR The feed has ended"), std::nullopt;
 
     Instant next = now;
-    if (feed_.in_bulk()) {
+    if (sent_ == 0) {
+      // The greeting leaves by itself, so that the reader can tell a node that is busy from one that is gone.
+      next = step(now) ? now : kNever;
+    } else if (feed_.in_bulk()) {
       const auto look = [&] {
         return replication::Delivery{os::now(), sent_,
                                      sent_ - std::min<std::uint64_t>(sent_, client_.undelivered())};

@@ -10,6 +10,7 @@ namespace {
 
 // A copy that is cut off starts again, so it waits out a long command or pause of its source.
 constexpr Duration kPatienceInCopy = 15s;
+constexpr unsigned kMostDoublings = 5;
 constexpr Duration kPausePerTry = 5ms;
 constexpr unsigned kTriesToLongestPause = 20;
 constexpr std::size_t kMostLearntContacts = 16;
@@ -49,7 +50,7 @@ void Reader::received(LinkId id, std::string_view bytes, Instant now) {
                         [&](const Batch& batch) { take(link, batch); },
                         [&](const Referral& referral) {
                           remove_slots(link.parts, referral.part.slots);
-                          wait(referral.part, referral.node, link.tries, now);
+                          wait(referral.part, referral.node, link, now);
                         },
                         [&](const Loss& loss) {
                           remove_slots(link.parts, loss.slots);
@@ -57,6 +58,7 @@ void Reader::received(LinkId id, std::string_view bytes, Instant now) {
                         }},
              *frame);
   heard(id, now);
+  link.has_spoken = true;
   if (link.parts.empty()) {
     host_.close(id);
     links_.erase(found);
@@ -72,6 +74,7 @@ void Reader::take(Link& link, const Batch& batch) {
                  batch.cursor && (link.current || batch.cursor->through > before->through);
   link.copying = !batch.cursor;
   link.tries = 0;
+  if (link.current) link.stalls = 0;
   remove_slots(link.parts, batch.slots);
   link.parts.push_back({batch.slots, batch.cursor});
   host_.take(batch);
@@ -93,7 +96,14 @@ void Reader::merge_with_twin(LinkId id) {
 
 void Reader::heard(LinkId id, Instant now) {
   if (const auto link = links_.find(id); link != links_.end())
-    link->second.give_up_at = now + (link->second.copying ? kPatienceInCopy : options_.patience);
+    link->second.give_up_at = now + patience_with(link->second);
+}
+
+// A node says nothing while it prepares a huge entry, and begins that work anew for each link. So each stall
+// doubles the patience.
+Duration Reader::patience_with(const Link& link) const {
+  return std::max(options_.patience * (1 << std::min(link.stalls, kMostDoublings)),
+                  link.copying ? kPatienceInCopy : Duration());
 }
 
 void Reader::link_closed(LinkId id, Instant now) {
@@ -104,13 +114,14 @@ void Reader::link_closed(LinkId id, Instant now) {
                                 [&](const Address& node) { return node.text() != link.node.text(); });
   for (Part& part : link.parts) {
     link.copying ? host_.lost({part.slots, "their copy was cut off"})
-                 : wait(std::move(part), std::nullopt, link.tries, now);
+                 : wait(std::move(part), std::nullopt, link, now);
   }
 }
 
-void Reader::wait(Part part, std::optional<Address> node, unsigned tries, Instant now) {
+void Reader::wait(Part part, std::optional<Address> node, const Link& last, Instant now) {
   waiting_.push_back({std::move(part), std::move(node),
-                      now + std::min(tries, kTriesToLongestPause) * kPausePerTry, tries + 1});
+                      now + std::min(last.tries, kTriesToLongestPause) * kPausePerTry, last.tries + 1,
+                      last.stalls});
 }
 
 // The seeds stay, since they may be names that outlast every address.
@@ -127,7 +138,9 @@ void Reader::learn(const Address& node) {
 Instant Reader::tick(Instant now) {
   for (auto link = links_.begin(); link != links_.end();) {
     const LinkId id = link->first;
-    if (now < (link++)->second.give_up_at) continue;
+    Link& each = (link++)->second;
+    if (now < each.give_up_at) continue;
+    if (each.has_spoken) ++each.stalls;
     host_.close(id);
     link_closed(id, now);
   }
@@ -137,6 +150,7 @@ Instant Reader::tick(Instant now) {
     const Waiting first = std::move(*due);
     waiting_.erase(due);
     Link link{first.node.value_or(contacts_.front()), {first.part}, first.tries, now + 3 * options_.patience};
+    link.stalls = first.stalls;
     if (!first.node) std::ranges::rotate(contacts_, contacts_.begin() + 1);
     std::erase_if(waiting_, [&](const Waiting& other) {
       const bool shares = first.part.cursor && other.part.cursor && is_due(other) && other.node == first.node;

@@ -55,7 +55,8 @@ class Reader {
     Part part;
     std::optional<Address> node;
     Instant until{};
-    unsigned tries = 0;  // Since it last had a batch.
+    unsigned tries = 0;   // Since it last had a batch.
+    unsigned stalls = 0;  // How often a node has fallen silent on it since it was last current.
   };
   struct Link {
     Address node;
@@ -64,11 +65,14 @@ class Reader {
     Instant give_up_at;
     bool copying = false;  // Part of a copy has come.
     bool current = false;  // A batch for all of its slots has raised their `through`.
+    bool has_spoken = false;
+    unsigned stalls = 0;
   };
 
   void take(Link& link, const Batch& batch);
   void merge_with_twin(LinkId id);
-  void wait(Part part, std::optional<Address> node, unsigned tries, Instant now);
+  void wait(Part part, std::optional<Address> node, const Link& last, Instant now);
+  Duration patience_with(const Link& link) const;
   void learn(const Address& node);
 
   Options options_;

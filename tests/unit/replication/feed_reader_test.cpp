@@ -58,6 +58,22 @@ TEST_F(FeedReader, TurnsFromASilentPrimaryToItsReplicaAndIgnoresWhatComesLate) {
   EXPECT_EQ(batches_, 1);
 }
 
+TEST_F(FeedReader, OutwaitsANodeThatNeedsLongForOneEntry) {
+  reader_.resume(both_, at(1));
+  pass(0ms);
+  for (int tries = 0; tries < 5 && batches_ == 0; ++tries) {
+    const LinkId link = newest();
+    hear(link, Greeting{ClusterId(7)});
+    pass(3s);
+    hear(link, Batch{both_, {}, at(2)});
+    pass(500ms);
+  }
+  EXPECT_EQ(batches_, 1);
+  const LinkId current = newest();
+  pass(200ms);
+  EXPECT_FALSE(links_.contains(current));
+}
+
 TEST_F(FeedReader, AsksForACopyAgainOnlyIfNoneOfItHasCome) {
   reader_.copy(both_);
   pass(0ms);
