@@ -12,4 +12,4 @@ The source's step now comes first. A cluster that once went its own way by force
 
 ## Tests
 
-See `test_a_source_looks_out_before_its_standby_follows`.
+See `test_a_source_looks_out_before_its_standby_follows`. The tester's script can no longer judge, since no standby follows after the first step.

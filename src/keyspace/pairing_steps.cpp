@@ -99,7 +99,9 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
   slot.peer_retired = step.kind == Kind::kRetire;
   slot.peer_token = std::max(slot.peer_token, step.peer_token);
   if (step.kind == Kind::kStop) {
-    if (step.generation < slot.promised) return "Another promotion has overtaken this one";
+    const bool is_late = step.after && slot.promised > *step.after && slot.promised != step.generation &&
+                         !QUORATE_BROKEN("B6_late");
+    if (step.generation < slot.promised || is_late) return "Another promotion has overtaken this one";
     promise(slot, step.generation);
   }
   // B8: the tool stopped it in that generation before it saved its writes. So it has taken none since.

@@ -43,9 +43,10 @@ struct Step {
   Side own, peer;
   Generation generation;
   std::uint64_t peer_token = 0;
-  feed::Lineage peer_lineage;  // For kTurn and kResume.
+  feed::Lineage peer_lineage;       // For kTurn and kResume.
+  std::optional<Generation> after;  // For kStop: the highest promise that the tool has reckoned with.
 
-  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage)
+  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage, after)
   bool valid() const { return kind <= Kind::kRetire && peer && peer != own; }
 };
 

@@ -18,10 +18,10 @@ def refuses_until(node, words, key="hold"):
     wait_until(has_said_it, words)
 
 
-def recover_from(cluster, survivor):
-    """Destroys the other nodes, and brings a dead one back. Returns those that were destroyed."""
-    lost = cluster.awake()
-    cluster.kill()
+def recover_from(cluster, survivor, lost=None):
+    """Destroys some nodes or all, and brings a dead one back. Returns those that were destroyed."""
+    lost = lost or cluster.awake()
+    cluster.kill(lost)
     survivor.start()
 
     def is_recovered():
@@ -193,6 +193,21 @@ def test_a_forced_promotion_names_a_recovery_that_may_have_taken_confirmed_write
     source.wait_healthy()
     standby.run("promote", standby.address)
     assert standby.call("GET", "hold") == "1"
+
+
+def test_a_recovered_standby_copies_the_slots_that_its_copy_had_given_away(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, spares=3)
+    assert all(source.call("SET", key, "1") for key in "abcd")
+    attach(standby, source)
+    source.kill()
+    standby.run("reshard", standby.address, "--shards", 2, "--yes")
+    standby.wait_identical()
+    survivor = lose_a_replica(standby)
+    standby.run("reshard", standby.address, "--shards", 1, "--yes")
+    source.start()
+    wait_until(lambda: len(standby.copies()) == 3, "a third copy")
+    replace(standby, recover_from(standby, survivor, standby.copies()))
+    wait_until(lambda: stale(standby.primary(), "DBSIZE") == 4, "a new copy")
 
 
 def test_waitstandby_confirms_no_write_that_was_set_aside(make_cluster, folder):

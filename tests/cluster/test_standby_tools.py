@@ -1,7 +1,27 @@
 """What quorate standby, promote and unpair check before they act, and what they say afterwards."""
 
+import os
+import subprocess
+import time
+
 import pytest
-from pairs import FOREVER, attach, confirm, force, stale
+from harness import QUORATE, wait_until
+from pairs import FOREVER, attach, await_problem, confirm, force, stale
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def struct(fields):
+    return varint(len(fields)) + fields
+
+
+def stop(source, standby):
+    """Leaves the source as an interrupted promotion does."""
+    sides = [int(side.primary().call("GATEWAY", "MAP")[0], 16) >> 32 << 1 | 1 for side in (source, standby)]
+    step = struct(b"".join(varint(field) for field in (2, *sides, 100)))
+    assert source.call("QUORATE", "STANDBY", "STEP", step)
 
 
 def test_a_login_that_may_not_change_users_changes_nothing(make_cluster, folder):
@@ -101,3 +121,69 @@ def test_a_source_looks_out_before_its_standby_follows(make_cluster):
         return next(line.split()[0] for line in cluster.primary().log().splitlines() if deed in line)
 
     assert time_of(source, "gave this cluster a standby") <= time_of(standby, "made this cluster a standby")
+
+
+@pytest.mark.parametrize("meanwhile", ["the source returns", "the roles are swapped and swapped back"])
+def test_a_late_yes_forces_no_healthy_pair(make_cluster, meanwhile):
+    east, west = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(west, east)
+    east.kill()
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([west.program, "promote", west.address, "--source-gone"], **pipes) as late:
+        assert "cannot hand over" in late.stdout.readline()
+        time.sleep(2.1)  # For so long the tool trusts what it has seen.
+        east.start()
+        assert east.call("SET", "hold", "1")
+        if meanwhile != "the source returns":
+            for side in (west, east):
+                side.run("promote", side.address)
+        confirm(east, "SET", "hold", "2")
+        said = late.communicate("yes\n", timeout=90)[0]
+    if meanwhile == "the source returns":
+        # The tool waits only a second for the source, which a starved machine may miss.
+        assert "its standby" in said or "cannot hand over" in said
+    else:
+        assert "overtaken" in said and east.call("INCR", "hold") == 3
+
+
+@pytest.mark.parametrize("broken", ["", "B7_drained"])
+def test_a_planned_promotion_waits_for_the_last_changes(make_cluster, broken):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0, maxmemory="8mb")
+    attach(standby, source)
+    assert source.call("SET", "large", "x" * 10_000_000)
+    await_problem(standby, "has paused following")
+    assert source.call("SET", "last", "1")
+    # A source that has stopped always counts as close, so the tool begins though the standby lags.
+    stop(source, standby)
+    command = [QUORATE + "_broken" if broken else standby.program, "promote", standby.address]
+    with subprocess.Popen(command, env=os.environ | {"BROKEN_RULES": broken}) as promotion:
+        standby.primary().wait_logged("promoted this cluster" if broken else "prepared this cluster")
+        assert standby.primary().call("CONFIG", "SET", "maxmemory", "64mb") == "OK"
+        assert promotion.wait(90) == 0
+    assert standby.call("GET", "last") == (None if broken else "1")
+
+
+def test_a_contact_from_a_clock_that_is_behind_still_counts(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    contact = struct(b"\x01" + struct(b"\x09127.0.0.1" + varint(source.nodes[0].port)) + b"\x03old")
+    assert standby.call("QUORATE", "STANDBY", "CONTACT", int((time.time() + 600) * 1e6), contact) == "OK"
+    attach(standby, source)
+    standby.nodes[0].restart()
+    confirm(source, "SET", "hold", "1")
+
+
+def test_a_promotion_waits_for_a_primary(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0, spares=2)
+    attach(standby, source)
+    node = standby.primary()
+    node.kill()
+    witness = standby.awake()[0]
+    wait_until(lambda: "fail" in str(witness.call("CLUSTER", "SHARDS")), "the primary to be missed")
+    with witness.connect() as watcher:
+        assert watcher.call("MONITOR") == "OK"
+        with subprocess.Popen([standby.program, "promote", witness.address]) as promotion:
+            while "shards" not in watcher.read().lower():
+                pass
+            node.start()
+            assert promotion.wait(90) == 0

@@ -210,7 +210,7 @@ void PairKeeper::act_on_roles() {
   }
   standing_by_ = known.where(std::mem_fn(&Pairing::is_standby), slots);
   following_ = roles_->stored().where(std::mem_fn(&Pairing::is_standby), standing_by_) -
-               (roles_->is_recovered() ? roles_->unanswered() : SlotSet());
+               (roles_->is_recovered() ? roles_->unanswered() | unwritten : SlotSet());
   if (follower_ && follower_->mirror().slots() != following_) follower_.reset();
 }
 
@@ -226,20 +226,28 @@ void PairKeeper::follow_contact() {
   dialling_.contact = std::move(contact);
 }
 
-// Every node saves the contact, so it changes only once a quarter of the addresses are new. The tool's
-// versions are times, so a renewal never outranks a new password.
+// Every node saves the contact, so it changes only once a quarter of the addresses are new.
 void PairKeeper::renew_contact(const std::vector<Address>& nodes) {
   const auto unknown = std::ranges::count_if(
       nodes, [&](const Address& node) { return std::ranges::count(dialling_.contact.nodes, node) == 0; });
   if (unknown > 0 && 4 * unknown >= std::ssize(nodes))
-    set_contact({nodes, dialling_.contact.password}, contact_version_ + 1);
+    share_contact({nodes, dialling_.contact.password}, contact_version_ + 1);
 }
 
 bool PairKeeper::has_contact() const {
   return parts_.shared.values().find(node::SharedValue::Kind::kContact, kContactName) != nullptr;
 }
 
-void PairKeeper::set_contact(const Contact& contact, std::uint64_t version) {
+// A new password must outrank the old one and its renewals, also if the tool's clock is behind.
+void PairKeeper::set_contact(const Contact& contact, std::uint64_t least_version) {
+  constexpr std::uint64_t kAboveUnseenRenewals = 1000;
+  const node::SharedValue* const known = shared(kContactName);
+  if (known != nullptr && known->value == encoded(contact)) return;
+  share_contact(contact,
+                std::max(least_version, known != nullptr ? known->version + kAboveUnseenRenewals : 0));
+}
+
+void PairKeeper::share_contact(const Contact& contact, std::uint64_t version) {
   parts_.shared.merge(
       {node::SharedValue::Kind::kContact, std::string(kContactName), version, encoded(contact)});
 }

@@ -32,7 +32,7 @@ class PairKeeper {
   void settle(Instant now);   // and after it.
 
   Side side() const { return keyspace::side_of(parts_.service.router.routing().cluster); }
-  void set_contact(const Contact& contact, std::uint64_t version);
+  void set_contact(const Contact& contact, std::uint64_t least_version);
   bool has_contact() const;
   void note(const Receipt& receipt);
   // B13: the last replacement of this cluster's data that this node knows of, and whether it came after a
@@ -66,6 +66,7 @@ class PairKeeper {
   void follow_shared_role();
   void recall_role();
   void follow_contact();
+  void share_contact(const Contact& contact, std::uint64_t version);
   void renew_contact(const std::vector<Address>& nodes);
 
   const Parts parts_;

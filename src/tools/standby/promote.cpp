@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/testing.h"
 #include "os/clock.h"
 
 namespace quorate::standby {
@@ -99,7 +100,8 @@ class PlannedPromotion {
       stopped_at_ = std::min(stopped_at_, os::now());
       theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_}, patience);
     } while (theirs_.token >= generation_.value);
-    for (const Instant deadline = os::now() + patience; !lacking(own_, theirs_, theirs_.drained).empty();
+    for (const Instant deadline = os::now() + patience;
+         !lacking(own_, theirs_, theirs_.drained).empty() && !QUORATE_BROKEN("B7_drained");
          std::this_thread::sleep_for(kSurveyAgainAfter)) {
       if (os::now() > deadline) throw client::Error("the last changes have not arrived");
       // A slot that was stopped may have begun to follow since.
@@ -112,6 +114,8 @@ class PlannedPromotion {
     own_ = target_.take({Step::Kind::kTake, own_.side, theirs_.side, generation_});
     return os::now() - stopped_at_;
   }
+
+  Generation generation() const { return generation_; }  // Zero until it has begun to stop the slots.
 
   bool other_will_follow() const { return diverged(theirs_, own_).empty(); }
 
@@ -147,12 +151,14 @@ std::string question_before_force(const Survey& own) {
   return "Writes that WAITSTANDBY did not confirm may be lost.";
 }
 
-// `other` is null unless this tool reaches the other side. The tool then tells it what the target would.
-void force(Region& target, Region* other) {
+// `other` is null unless this tool reaches the other side. The tool then tells it what the target would. The
+// nodes refuse if they have promised more than `after`, since the reason to force may then be long gone.
+void force(Region& target, Region* other, Generation after) {
   const Survey own = target.survey();
   const Side peer = own.highest(&Pairing::peer);
   const Generation generation = forced_generation(own.side, peer, highest_known(own), os::unix_micros());
-  target.take({Step::Kind::kStop, own.side, peer, generation});
+  target.take(
+      {.kind = Step::Kind::kStop, .own = own.side, .peer = peer, .generation = generation, .after = after});
   target.take({Step::Kind::kSeize, own.side, peer, generation});
   std::string_view fate = "stops as soon as it reaches this one";
   if (other != nullptr) {
@@ -169,11 +175,13 @@ void force(Region& target, Region* other) {
       target.address().text(), fate);
 }
 
-}  // namespace
-
-void promote(Region& target, const client::Access& other_access,
-             const std::function<void(const std::string&)>& confirm_force) {
+// `after` is set on a second try, to the highest promise that the first one knew of.
+void try_to_promote(Region& target, const client::Access& other_access,
+                    const std::function<void(const std::string&)>& confirm_force,
+                    std::optional<Generation> after) {
   const Survey own = target.survey();
+  if (after && own.highest(&Pairing::promised) > *after)
+    throw std::runtime_error("another promotion has overtaken this one");
   const std::string name = target.address().text();
   if (own.any([](const Pairing& slot) { return !slot.peer; }))
     throw std::runtime_error(fmt::format("{} is no standby; see quorate standby", name));
@@ -183,10 +191,17 @@ void promote(Region& target, const client::Access& other_access,
   std::optional<Region> other;
   std::optional<PlannedPromotion> planned;
   const auto force_after = [&](const client::Error& error) {
+    const Instant failed_at = os::now();
+    const Generation seen =
+        std::max(own.highest(&Pairing::promised), planned ? planned->generation() : Generation());
     const Survey latest = target.survey();
     describe_loss(latest, error);
     confirm_force(question_before_force(latest));
-    force(target, planned && planned->other_answered() ? &other.value() : nullptr);
+    // The source may have come back while the question was open.
+    if (!after && os::now() > failed_at + kPatienceBeforeForce)
+      return try_to_promote(
+          target, other_access, [](const std::string&) {}, seen);
+    force(target, planned && planned->other_answered() ? &other.value() : nullptr, seen);
   };
   try {
     planned.emplace(target, other.emplace(own.peer_nodes, other_access))
@@ -226,6 +241,13 @@ void promote(Region& target, const client::Access& other_access,
         "{}. Nothing is lost, but writes may have stopped. Run quorate promote again, for {} or for {}",
         error.what(), name, other->address().text()));
   }
+}
+
+}  // namespace
+
+void promote(Region& target, const client::Access& other_access,
+             const std::function<void(const std::string&)>& confirm_force) {
+  try_to_promote(target, other_access, confirm_force, std::nullopt);
 }
 
 }  // namespace quorate::standby

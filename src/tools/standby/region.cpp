@@ -67,7 +67,8 @@ Region::Region(const std::vector<Address>& seeds, client::Access access) : acces
     nodes.insert(range.primary);
     nodes.insert(range.replicas.begin(), range.replicas.end());
   }
-  if (nodes.empty()) throw client::Error(fmt::format("{} knows of no primary", address_.text()));
+  // A map leaves out a shard that is failing over, which may be the only one.
+  if (nodes.empty()) nodes.insert(address_);
   nodes_.assign(nodes.begin(), nodes.end());
 }
 

@@ -67,6 +67,13 @@ bool later_promotion_bars_an_earlier_one(Pair& pair) {
          !pair.take({.kind = kTake, .generation = Generation(100)});
 }
 
+bool force_that_was_decided_before_a_promotion_is_refused(Pair& pair) {
+  const Step force{.kind = kStop, .generation = Generation(1000), .after = Generation(101)};
+  return pair.take({.kind = kStop, .generation = Generation(101)}) &&
+         !pair.take({.kind = kStop, .generation = Generation(1000), .after = Generation()}) &&
+         pair.take(force) && pair.take(force);
+}
+
 bool sides_share_no_generation(Pair&) {
   const std::uint64_t parity = generation_for(kStandbySide, kSourceSide, 100).value % 2;
   return generation_for(kSourceSide, kStandbySide, 100).value % 2 != parity &&
@@ -199,6 +206,7 @@ const std::map<std::string, bool (*)(Pair&)> kStories{
     {"B3_staged", slot_stays_whole_during_a_copy},
     {"B4_committed", receipt_waits_for_the_commit},
     {"B6_promise", later_promotion_bars_an_earlier_one},
+    {"B6_late", force_that_was_decided_before_a_promotion_is_refused},
     {"B6_parity", sides_share_no_generation},
     {"B8_handed", forced_promotion_is_no_hand_over},
     {"B8_later", hand_over_ends_with_the_next_promotion},
