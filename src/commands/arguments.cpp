@@ -143,6 +143,16 @@ bool glob_match(std::string_view pattern, std::string_view text, bool ignore_cas
   return text.empty();
 }
 
+bool glob_may_begin(std::string_view pattern, std::string_view prefix) {
+  std::size_t at = 0;
+  for (const char character : prefix) {
+    if (at == pattern.size()) return false;
+    if (pattern[at] == '*') return true;
+    if (!match_element(pattern, at, character, false)) return false;
+  }
+  return true;
+}
+
 bool is_costly_glob(std::string_view pattern, bool ignore_case) {
   constexpr std::size_t kLongestRun = 256;
   for (bool first = true; !pattern.empty(); first = false) {

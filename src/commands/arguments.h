@@ -39,6 +39,8 @@ std::string format_long_double(long double value);
 // Glob matching with *, ?, [a-z], [^a] and backslash. It is exact, and takes linear time unless the pattern
 // is costly.
 bool glob_match(std::string_view pattern, std::string_view text, bool ignore_case = false);
+// Whether the pattern could match some text that begins with this prefix.
+bool glob_may_begin(std::string_view pattern, std::string_view prefix);
 // Whether matching could take the product of the two lengths. Commands that search data refuse such a
 // pattern.
 bool is_costly_glob(std::string_view pattern, bool ignore_case = false);

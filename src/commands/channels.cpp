@@ -1,5 +1,6 @@
 #include "commands/channels.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "commands/arguments.h"
@@ -9,8 +10,9 @@
 namespace quorate::commands {
 namespace {
 
-constexpr std::string_view kSubscribeWords[] = {"subscribe", "psubscribe", "ssubscribe"};
-constexpr std::string_view kUnsubscribeWords[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
+constexpr std::string_view kSubscribeWords[] = {"subscribe", "psubscribe", "ssubscribe", "esubscribe"};
+constexpr std::string_view kUnsubscribeWords[] = {"unsubscribe", "punsubscribe", "sunsubscribe",
+                                                  "eunsubscribe"};
 
 void confirm(const Session& session, ChannelKind kind, std::string_view word,
              std::optional<std::string_view> name, resp::Writer& reply) {
@@ -50,7 +52,8 @@ void Channels::subscribe(Session& session, ChannelKind kind, std::string_view na
 }
 
 void Channels::announce(ChannelKind kind, std::string_view name, std::size_t subscribers) {
-  if (kind != kShardChannel) host_.interest(name, kind == kChannelPattern, subscribers);
+  if (kind == kPlainChannel || kind == kChannelPattern)
+    host_.interest(name, kind == kChannelPattern, subscribers);
 }
 
 void Channels::remove(Session& session, ChannelKind kind, std::string_view name) {
@@ -75,7 +78,7 @@ void Channels::unsubscribe_all(Session& session, ChannelKind kind, resp::Writer&
 }
 
 void Channels::forget(Session& session) {
-  for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel}) {
+  for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel, kEventPattern}) {
     for (const std::string& name : names_of(session, kind)) remove(session, kind, name);
   }
 }
@@ -135,6 +138,10 @@ void Channels::publish(std::string_view channel, std::string_view message, Messa
     if (glob_match(pattern, channel) && hears(pattern, true))
       send(subscribers, {"pmessage", pattern, channel, message}, id, published_at);
   }
+  if (id.origin != 0) return;
+  for (const auto& [pattern, subscribers] : subscribers_[kEventPattern]) {
+    if (glob_match(pattern, channel)) send(subscribers, {"emessage", pattern, channel, message});
+  }
 }
 
 void Channels::disconnect(const Subscribers& subscribers, bool for_good) {
@@ -150,11 +157,19 @@ void Channels::disconnect_audience(ChannelKind kind, std::string_view name, bool
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
     if (kind == kPlainChannel && glob_match(pattern, name)) disconnect(subscribers, for_good);
   }
+  for (const auto& [pattern, subscribers] : subscribers_[kEventPattern]) {
+    if (kind == kPlainChannel && for_good && glob_match(pattern, name)) disconnect(subscribers, true);
+  }
 }
 
 void Channels::publish_to_shard(std::string_view channel, std::string_view message) {
   const auto found = subscribers_[kShardChannel].find(channel);
   if (found != subscribers_[kShardChannel].end()) send(found->second, {"smessage", channel, message});
+}
+
+bool Channels::wants_event(std::string_view channel) const {
+  const auto matches = [&](const auto& each) { return glob_match(each.first, channel); };
+  return audience(channel, false) != 0 || std::ranges::any_of(subscribers_[kEventPattern], matches);
 }
 
 std::size_t Channels::audience(std::string_view channel, bool shard) const {

@@ -11,10 +11,11 @@
 
 namespace quorate::commands {
 
-enum ChannelKind : std::uint8_t { kPlainChannel, kChannelPattern, kShardChannel };
+// An event pattern is a gateway's. It brings only this node's notifications, and no hub knows of it.
+enum ChannelKind : std::uint8_t { kPlainChannel, kChannelPattern, kShardChannel, kEventPattern };
 
 struct Subscriptions {
-  std::array<StringSet, 3> names;  // By ChannelKind.
+  std::array<StringSet, 4> names;  // By ChannelKind.
   std::size_t bytes = 0;
   Instant since;
 };
@@ -54,6 +55,7 @@ class Channels {
   void publish_to_shard(std::string_view channel, std::string_view message);
   // How many subscriptions such a message would reach.
   std::size_t audience(std::string_view channel, bool shard) const;
+  bool wants_event(std::string_view channel) const;
 
   const StringMap<Subscribers>& all(ChannelKind kind) const { return subscribers_[kind]; }
 
@@ -65,7 +67,7 @@ class Channels {
 
   Outlet& outlet_;
   Host& host_;
-  std::array<StringMap<Subscribers>, 3> subscribers_;
+  std::array<StringMap<Subscribers>, 4> subscribers_;
 };
 
 }  // namespace quorate::commands

@@ -49,7 +49,8 @@ void Notifier::set_classes(std::string_view canonical) {
 }
 
 bool Notifier::has_listeners() const {
-  return !channels_.all(kPlainChannel).empty() || !channels_.all(kChannelPattern).empty();
+  return !channels_.all(kPlainChannel).empty() || !channels_.all(kChannelPattern).empty() ||
+         !channels_.all(kEventPattern).empty();
 }
 
 void Notifier::effect_added(std::string_view key, keyspace::EffectCode code) {
@@ -112,7 +113,7 @@ void Notifier::publish(char event_class, std::string_view event, std::string_vie
     if (event == "hexpired" &&
         std::ranges::any_of(std::span(messages_).last(std::min<std::size_t>(2, messages_.size())), repeats))
       return;
-    if (channels_.audience(channel_, false) != 0)
+    if (channels_.wants_event(channel_))
       messages_.push_back({Message::Reach::kNode, channel_, std::string(text)});
   };
   if (has('K')) send("__keyspace@0__:", key, event);

@@ -68,8 +68,8 @@ std::optional<std::string> Executor::Parts::deny_restricted(const Session& sessi
 void Executor::Parts::close_revoked(Session* own) {
   // Subscriptions were checked when they were made, so those of a user whose rights shrank must end.
   const auto may_listen = [&](const Session& session) {
-    constexpr std::string_view kVerbs[] = {"subscribe", "psubscribe", "ssubscribe"};
-    for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel}) {
+    constexpr std::string_view kVerbs[] = {"subscribe", "psubscribe", "ssubscribe", "psubscribe"};
+    for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel, kEventPattern}) {
       for (const std::string& name : session.subscriptions->names[kind]) {
         const std::string_view args[] = {kVerbs[kind], name};
         if (users.check(*session.user, *table.find(args), args)) return false;

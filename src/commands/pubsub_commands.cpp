@@ -1,6 +1,7 @@
 // Publishing and subscribing. docs/dev/design-messages.md says how a classic message travels.
 #include "commands/families.h"
 #include "commands/parts.h"
+#include "resp/errors.h"
 
 namespace quorate::commands {
 namespace {
@@ -48,6 +49,23 @@ void unsubscribe(Call& call) {
   for (const std::string_view name : call.args.subspan(1)) {
     channels_of(call).unsubscribe(call.session, kKind, name, call.reply);
   }
+}
+
+void subscribe_to_events(Call& call) {
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
+  if (!call.session.authenticated) return call.fail(text_of(resp::Reason::kNoAuth));
+  Executor::Parts& parts = call.executor.parts();
+  const std::array<std::string_view, 2> plain{"psubscribe", call[2]};
+  if (const auto denial = parts.deny(call.session, *parts.table.find(plain), plain))
+    return call.fail(*denial);
+  Call inner = call;
+  inner.args = plain;
+  subscribe<kEventPattern>(inner);
+}
+
+void unsubscribe_from_events(Call& call) {
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
+  channels_of(call).unsubscribe(call.session, kEventPattern, call[2], call.reply);
 }
 
 template <Message::Reach kReach>
@@ -144,6 +162,12 @@ constexpr Command kPubsubCommands[] = {
     {"gateway|covered", 4, kNoScript | kNoMulti | kNoAuth, Group::kConnection, kNoKeys, covered,
      "SUBSCRIBE|PSUBSCRIBE name",
      "For gateways: gives the place in each lane up to which this node has sent the name's messages."},
+    {"gateway|esubscribe", 3, kNoAuth | kNoScript | kNoMulti | kSubscribes, Group::kConnection, kNoKeys,
+     subscribe_to_events, "pattern",
+     "For gateways: listens to this node's notifications that match a pattern, with the rights of "
+     "PSUBSCRIBE."},
+    {"gateway|eunsubscribe", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys,
+     unsubscribe_from_events, "pattern", "For gateways: ends a GATEWAY ESUBSCRIBE."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
     {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard,

@@ -109,3 +109,31 @@ def test_a_new_subscriber_hears_what_was_published_while_its_gateway_and_hub_wer
         publisher.call("PUBLISH", channel, "second")
         with contextlib.suppress(ConnectionError):  # After a very slow failover.
             assert client.read()[-1] == "first"
+
+
+@pytest.mark.parametrize("pattern", ["*:set", "*", "[_n]?*:set"])
+def test_a_wide_pattern_brings_every_shards_events_and_counts_once(make_cluster, pattern):
+    cluster = make_cluster(notify_keyspace_events="E$", node_timeout="60s")
+    gateway, keys = cluster.add_gateway(), [cluster.key(shard) for shard in range(3)]
+    with gateway.connect() as client:
+        assert client.call("PSUBSCRIBE", pattern) == ["psubscribe", pattern, 1]
+        for key in keys:
+            assert gateway.call("SET", key, 1) == "OK"
+            assert client.read() == ["pmessage", pattern, "__keyevent@0__:set", key]
+        assert gateway.call("PUBLISH", "news:set", "classic") == gateway.call("PUBSUB", "NUMPAT") == 1
+        assert client.read() == ["pmessage", pattern, "news:set", "classic"]
+        assert client.call("PUNSUBSCRIBE") == ["punsubscribe", pattern, 0]
+        assert gateway.call("SET", keys[0], 2) == "OK" and client.call("PING") == "PONG"
+
+
+def test_a_subscription_to_a_nodes_events_needs_the_right_to_its_pattern(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    assert node.call("ACL", "SETUSER", "shop", "on", ">secret", "+psubscribe", "&*:set") == "OK"
+    with node.connect() as link:
+        link.call("HELLO", 3, "AUTH", "shop", "secret")
+        link.call("GATEWAY", "HELLO", "test")
+        assert link.call("GATEWAY", "ESUBSCRIBE", "*").code == "NOPERM"
+        assert link.call("GATEWAY", "ESUBSCRIBE", "*:set")[0] == "esubscribe"
+        assert node.call("ACL", "SETUSER", "shop", "resetchannels") == "OK"
+        with pytest.raises(ConnectionError):
+            link.read()

@@ -73,6 +73,8 @@ class Subscriber::Feed final : public Link {
 
   void ask(const Key& key, bool subscribes) {
     if (!ready()) return;
+    if (key.first == ChannelKind::kEvents)
+      return request({"GATEWAY", subscribes ? "ESUBSCRIBE" : "EUNSUBSCRIBE", key.second}, {key, subscribes});
     if (subscribes && key.first == ChannelKind::kShard) {
       const Entry& entry = subscriber_.entries_.at(key);
       request(
@@ -103,6 +105,8 @@ class Subscriber::Feed final : public Link {
   bool questioned = false;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   bool wanted = true;
+  bool lacks_twins =
+      false;  // Its node is older than 0.3.1, so a pattern itself must bring its notifications.
   Eviction eviction;
   std::multiset<Slot> owes_events_of;  // Its node has ceased to serve them, and has not answered since.
 

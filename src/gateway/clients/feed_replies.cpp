@@ -10,19 +10,26 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   std::string_view left = reply;
   std::array<resp::Token, 3> tokens;  // The header, the word and the channel.
   for (resp::Token& token : tokens) resp::read_token(left, token);
-  const bool error = tokens[0].type == resp::Type::kError;
+  bool error = tokens[0].type == resp::Type::kError;
   if (reply.starts_with('>') && tokens[1].text == "lost") return user_.on_subscription_broken();
   if (!error && tokens[1].text.ends_with("message")) {
     const ChannelKind kind = tokens[1].text == "pmessage"   ? ChannelKind::kPattern
                              : tokens[1].text == "smessage" ? ChannelKind::kShard
+                             : tokens[1].text == "emessage" ? ChannelKind::kEvents
                                                             : ChannelKind::kPlain;
     const auto entry = entries_.find({kind, std::string(tokens[2].text)});
     if (entry == entries_.end()) return;
     const bool has_left = feed.leaving.contains(entry->first);
     if (has_left || entry->second.feeds.contains(&feed)) {
       const std::string_view elements = reply.substr(reply.find('\n') + 1);
-      const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
+      const bool has_id =
+          kind != ChannelKind::kEvents && tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
       if (!has_id && is_early(entry->second)) return;
+      if (kind == ChannelKind::kEvents)
+        return user_.on_message(tokens[0].integer, std::string(elements).replace(elements.find('e'), 1, "p"));
+      if (!has_id && kind == ChannelKind::kPattern && !feed.lacks_twins &&
+          entries_.contains({ChannelKind::kEvents, entry->first.second}))
+        return;
       resp::Token channel = tokens[2];
       if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
       // A former primary's messages must not follow the new one's.
@@ -68,6 +75,11 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   }
   if (!asked.subscribes) return;
 
+  if (error && asked.key.first == ChannelKind::kEvents &&
+      tokens[0].text.starts_with("ERR unknown subcommand")) {
+    feed.lacks_twins = true;
+    error = false;
+  }
   // That node closes the link, and a spare can wait for room.
   if (error && tokens[0].text == kFull && !entry->second.feeds[&feed].needed) return;
   if (error && !resp::worth_retrying(reply))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commands/arguments.h"
 #include "gateway/clients/feed.h"
 
 namespace quorate::gateway {
@@ -9,6 +10,11 @@ namespace {
 
 constexpr Duration kKeepUnusedFeed = 1s;
 constexpr Duration kWaitForSpares = 50ms;
+
+bool may_match_events(std::string_view pattern) {
+  return commands::glob_may_begin(pattern, "__keyspace@0__:") ||
+         commands::glob_may_begin(pattern, "__keyevent@0__:");
+}
 
 }  // namespace
 
@@ -49,16 +55,19 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
   entry->second.command = command_;
   entry->second.awaits_spares_until = now + kWaitForSpares;
   entry->second.since = dialler_.real_time();
-  if (kind != ChannelKind::kShard)
+  if (kind == ChannelKind::kPlain || kind == ChannelKind::kPattern)
     entry->second.lanes = messaging::lanes_of(name, kind == ChannelKind::kPattern);
   due_ = std::min(due_, deadline_);
   place(entry->first, entry->second, now);
+  if (kind == ChannelKind::kPattern && !is_of_events(kind, name) && may_match_events(name))
+    add(ChannelKind::kEvents, name);
   return true;
 }
 
 bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   const auto entry = entries_.find({kind, std::string(name)});
   if (entry == entries_.end()) return false;
+  if (kind == ChannelKind::kPattern) remove(ChannelKind::kEvents, name);
   --counts_[index_of(kind)];
   bytes_ -= entry->second.bytes + entry->second.order.bytes();
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;

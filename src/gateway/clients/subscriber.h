@@ -14,7 +14,9 @@
 
 namespace quorate::gateway {
 
-enum class ChannelKind : std::uint8_t { kPlain, kPattern, kShard };
+// A pattern such as *:expired may match both classic messages, which any node has, and notifications, which
+// each primary has for itself. It is therefore held twice, and its twin for the notifications is a kEvents.
+enum class ChannelKind : std::uint8_t { kPlain, kPattern, kShard, kEvents };
 
 // A plain channel with a hash tag is published and heard at its slot's primary.
 inline bool has_hash_tag(std::string_view channel) {
@@ -24,7 +26,7 @@ inline bool has_hash_tag(std::string_view channel) {
 }
 
 inline bool is_of_events(ChannelKind kind, std::string_view name) {
-  return kind != ChannelKind::kShard && name.starts_with("__key");
+  return kind == ChannelKind::kEvents || (kind != ChannelKind::kShard && name.starts_with("__key"));
 }
 
 class Subscriber {
@@ -187,7 +189,7 @@ class Subscriber {
   // A slot of each primary whose last events it may have lost with a link.
   std::set<std::pair<Address, Slot>> lost_events_;
   std::set<Address> awaits_room_at_;
-  std::array<std::size_t, 3> counts_{};
+  std::array<std::size_t, 4> counts_{};
   std::size_t bytes_ = 0;
   std::size_t held_bytes_ = 0;
   std::size_t awaited_ = 0;

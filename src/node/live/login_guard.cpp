@@ -18,6 +18,7 @@ bool has_revocable_login(const Session& session) {
 LoginStake unguarded_stake_of(const Session& session, const Prepared& request) {
   using enum LoginStake;
   const Command& command = *request.command;
+  if (command.has(kSubscribes)) return has_revocable_login(session) ? kSecrecy : kNone;
   if (command.has(kNoAuth)) {
     const bool greets = command.has(kGreets) && request.args.size() >= kShortestHelloWithLogin;
     return greets || command.has(kLogsIn) ? kLogin : kNone;
