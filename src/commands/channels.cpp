@@ -151,6 +151,12 @@ void Channels::disconnect(const Subscribers& subscribers, bool for_good) {
   }
 }
 
+void Channels::disconnect_all() {
+  for (const StringMap<Subscribers>& named : subscribers_) {
+    for (const auto& [name, subscribers] : named) disconnect(subscribers, true);
+  }
+}
+
 void Channels::disconnect_audience(ChannelKind kind, std::string_view name, bool for_good) {
   const StringMap<Subscribers>& named = subscribers_[kind];
   if (const auto found = named.find(name); found != named.end()) disconnect(found->second, for_good);

@@ -52,6 +52,7 @@ class Channels {
   // other node has it, so that it does not take the end of its link for this node's failure.
   void disconnect_audience(ChannelKind kind, std::string_view name, bool for_good);
   void disconnect(const Subscribers& subscribers, bool for_good);
+  void disconnect_all();
   void publish_to_shard(std::string_view channel, std::string_view message);
   // How many subscriptions such a message would reach.
   std::size_t audience(std::string_view channel, bool shard) const;

@@ -62,6 +62,34 @@ void Subscriber::ask_why_cut_short(const Key& key, Entry& entry) {
   }
 }
 
+void Subscriber::end_silent_feeds(Instant now) {
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    Feed& feed = *(next++)->second;
+    if (feed.asked.empty() ? feed.question_while_idle(now) : !feed.is_silent(now, Link::kLongestSilence))
+      continue;
+    for (auto& [key, entry] : entries_) {
+      if (entry.feeds.contains(&feed) && entry.feeds.at(&feed).needed)
+        entry.deaf_since = std::min(entry.deaf_since, feed.heard_at());
+    }
+    feed.fail("it does not answer");
+  }
+}
+
+// A primary that the gateway cannot reach may go on publishing for others.
+void Subscriber::close_if_deaf(Entry& entry, const std::vector<Source>& sources, Instant now) {
+  const auto is_unheard = [&](const Source& source) {
+    if (!source.publishes) return false;
+    const auto feed = feeds_.find(source.node);
+    const auto placed = feed != feeds_.end() ? entry.feeds.find(feed->second.get()) : entry.feeds.end();
+    return placed == entry.feeds.end() || !placed->second.confirmed;
+  };
+  const bool deaf = !entry.awaited && std::ranges::any_of(sources, is_unheard);
+  entry.deaf_since = deaf ? std::min(entry.deaf_since, now) : kNever;
+  if (!deaf) return;
+  due_ = std::min(due_, now + kLongestFeedPause);
+  if (now >= entry.deaf_since + Link::kLongestSilence) user_.on_subscription_broken();
+}
+
 // It dials each until that answers, or has failed.
 void Subscriber::question_suspects(Instant now) {
   if (suspects_.empty()) return;

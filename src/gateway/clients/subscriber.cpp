@@ -105,12 +105,13 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   // The spare is a replica, since PUBLISH and PUBSUB count the subscribers at primaries.
   if (is_everywhere(key) && !map_[first].replicas.empty())
     return {{map_[first].primary, true}, {map_[first].replicas.front(), false}};
-  if (!of_events) return {{map_[first].primary, true}};
+  const auto serves = [&](ShardIndex index) { return map_[index].state == Shard::State::kServing; };
+  if (!of_events) return {{map_[first].primary, true, {}, !is_everywhere(key) && serves(first)}};
   // Every other node too, so that nothing is missed when one takes over or is given slots.
   std::vector<Source> sources;
   for (const ShardIndex index : slot ? std::vector{first} : map_.active()) {
-    sources.push_back({map_[index].primary, index == first || map_[index].state == Shard::State::kServing,
-                       slot.value_or(map_.slots_of(index).ranges().front().first)});
+    sources.push_back({map_[index].primary, index == first || serves(index),
+                       slot.value_or(map_.slots_of(index).ranges().front().first), serves(index)});
   }
   for (const Address& node : map_.nodes()) sources.push_back({node, false});
   return sources;
@@ -137,7 +138,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   Placements kept;
   bool complete = true;
   bool starved = false;
-  for (const auto& [node, needed, events_of] : sources) {
+  for (const auto& [node, needed, events_of, publishes] : sources) {
     if (!feeds_.contains(node) && dialler_.is_crowded(node)) {
       complete &= !needed;
       if (needed) awaits_room_at_.insert(node);
@@ -184,6 +185,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   }
   withdraw(key, entry);
   entry.feeds = std::move(kept);
+  close_if_deaf(entry, sources, now);
   locate_feeds(key, entry);
   entry.placed = complete && !entry.feeds.empty();
   if (!entry.placed) retry_soon();

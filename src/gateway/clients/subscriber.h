@@ -72,6 +72,8 @@ class Subscriber {
 
   // Call it when the map has changed, and at due().
   void place_all(Instant now);
+  // Call it often. It ends the links whose nodes have long been silent.
+  void end_silent_feeds(Instant now);
   Instant due() const { return has_spares_ && is_short_of_links() ? Instant::min() : due_; }
   // Nodes that it needs, and has not dialled because they are crowded.
   const std::set<Address>& awaits_room_at() const { return awaits_room_at_; }
@@ -86,6 +88,7 @@ class Subscriber {
     Address node;
     bool needed;  // The client waits for its confirmation.
     std::optional<Slot> events_of;
+    bool publishes = false;  // It is serving, and no other node has its messages.
   };
   struct Message {
     commands::MessageId id;
@@ -131,6 +134,7 @@ class Subscriber {
     Instant awaits_spares_until;
     Instant stranded_since = kNever;  // It is whole only at nodes that have left the map, and may be cut off.
     Instant starved_since = kNever;   // It needs a link, and none is free.
+    Instant deaf_since = kNever;      // It is not in force at some node that publishes.
     std::int64_t epoch = 0;           // Of its latest placement that was confirmed.
     bool cut_short = false;           // A former primary's link has ended before its subscription did.
     bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
@@ -155,6 +159,7 @@ class Subscriber {
   void ask_about_lost_events();
   void abandon_leaving(Feed& feed);
   void ask_why_cut_short(const Key& key, Entry& entry);
+  void close_if_deaf(Entry& entry, const std::vector<Source>& sources, Instant now);
   void question_suspects(Instant now);
   // Its command may yet fail, and the client would then take a message for a later command's reply.
   bool is_early(const Entry& entry) const { return awaited_ > 0 && entry.command == command_; }

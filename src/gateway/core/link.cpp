@@ -135,13 +135,25 @@ void Link::feel() {
   flush();
 }
 
+bool Link::question_while_idle(Instant now) {
+  constexpr Duration kQuestionAfter = 2s;
+  if (!ready()) return true;
+  if (questioned_at_)
+    return now < std::max(*questioned_at_ - kQuestionAfter, heard_at_) + kLongestSilence ||
+           dialler_.is_busy(node_);
+  if (now < heard_at_ + kQuestionAfter) return true;
+  questioned_at_ = now;
+  send({"GATEWAY", "SERVED", "-1"});  // It needs no right, and changes nothing.
+  return true;
+}
+
 bool Link::feel_while_idle(Instant now) {
   constexpr Duration kFeelEvery = 1s;
   if (!ready() || now < std::max(felt_at_, heard_at_) + kFeelEvery) return true;
   felt_at_ = now;
   if (is_unacknowledged()) return false;
   feel();
-  return true;
+  return question_while_idle(now);
 }
 
 void Link::close() {
@@ -174,6 +186,10 @@ std::size_t Link::on_input(std::string_view bytes) {
     if (status == resp::ReadStatus::kMalformed) fail_garbled();
     if (status != resp::ReadStatus::kComplete) break;
     code_ = resp::take_code(reply);
+    if (questioned_at_ && !reply.starts_with('>')) [[unlikely]] {
+      questioned_at_.reset();
+      continue;
+    }
     greetings_left_ == 0 ? on_reply(reply) : take_greeting(reply);
   }
   if (socket_ != nullptr && !dialler_.reply_room.count(unfinished_bytes_, left.size())) [[unlikely]] {

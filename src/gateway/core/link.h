@@ -138,9 +138,14 @@ class Link : SocketUser {
   bool is_unacknowledged() const { return socket_->is_unacknowledged(); }
   // Sends a blank line, which a node ignores.
   void feel();
-  // A link that is cut looks the same as one whose node has nothing to push. This feels it after each idle
-  // second, and returns false if the last try is still unacknowledged.
+  // A link that is cut looks the same as one whose node has nothing to push. These two are for a link
+  // that is owed no reply, and return false if it must be given up.
+  // This asks the node now and then. Only its own answer counts, since a relay or a frozen node's kernel
+  // acknowledges packets too. No callback gets that answer.
+  bool question_while_idle(Instant now);
+  // This also feels it after each idle second, and gives up if the last try is still unacknowledged.
   bool feel_while_idle(Instant now);
+  static constexpr Duration kLongestSilence = 6s;
   void send(std::initializer_list<std::string_view> command);
   // No callback follows.
   void close();
@@ -187,6 +192,7 @@ class Link : SocketUser {
   std::optional<resp::Reason> code_;
   Instant heard_at_;
   Instant felt_at_{};
+  std::optional<Instant> questioned_at_;  // Until the answer.
   resp::ReplyScanner scanner_;
   std::size_t unfinished_bytes_ = 0;  // As the ReplyRoom has counted them.
 };

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "commands/arguments.h"
+#include "commands/parts.h"
 #include "keyspace/message_effects.h"
 #include "node/links/sized_frames.h"
 #include "os/clock.h"
@@ -43,6 +44,18 @@ void Messenger::close_for_losses(Instant now) {
   if (now >= shard_losses_.due()) parts_.executor.miss_all(shard_losses_.take_lost_lanes(now));
 }
 
+// Messages are not copied to a standby, so a cluster that is no longer the source has none of those that its
+// subscribers wait for. A spare knows nothing of roles, and so the primaries tell of a loss.
+void Messenger::follow_role(Instant now) {
+  if (pairings_ == parts_.data.pairings()) return;
+  const keyspace::Pairings before = std::exchange(pairings_, parts_.data.pairings());
+  const SlotSet sources =
+      before.where([](const auto& slot) { return slot.is_source() && slot.peer; }, parts_.data.served());
+  if (pairings_.where([](const auto& slot) { return !slot.is_source(); }, sources).empty()) return;
+  parts_.executor.parts().channels.disconnect_all();
+  if (risen_ && parts_.replica.leading()) exchange_.tell_of_loss(messaging::kAllLanes, now);
+}
+
 void Messenger::rise(Instant now) {
   if (std::exchange(risen_, true)) return;
   second_level_.end();
@@ -82,6 +95,7 @@ Instant Messenger::tick(Instant now) {
   if (second_level_.has_heard_of_rise()) rise(now);
   if (const commands::Lanes lost = second_level_.take_lost_lanes()) exchange_.tell_of_loss(lost, now);
   follow_shard(now);
+  follow_role(now);
   close_for_losses(now);
   const Instant due = std::min({exchange_.tick(now), second_level_.tick(now), shard_losses_.due()});
   return std::exchange(wants_turn_, false) ? now : due;

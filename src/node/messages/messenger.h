@@ -4,6 +4,7 @@
 #pragma once
 
 #include "keyspace/keyspace.h"
+#include "keyspace/pairing.h"
 #include "messaging/exchange.h"
 #include "node/clients/dispatcher.h"
 #include "node/messages/second_level/second_level.h"
@@ -71,6 +72,7 @@ class Messenger final : messaging::Host, LinkUser {
   void close_for_losses(Instant now);
   void rise(Instant now);
   void follow_map(Instant now);
+  void follow_role(Instant now);
   void follow_shard(Instant now);
   std::optional<Slot> slot_for_messages(std::string_view entries) const;
 
@@ -82,7 +84,8 @@ class Messenger final : messaging::Host, LinkUser {
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
   ShardLosses shard_losses_;
-  bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
+  keyspace::Pairings pairings_;  // As they were last seen.
+  bool wants_turn_ = false;      // For a round that it has begun, or a client that has waited for it.
 };
 
 }  // namespace quorate::node
