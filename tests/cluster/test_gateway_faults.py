@@ -123,13 +123,13 @@ def test_waiters_and_subscribers_are_carried_over_and_a_watch_is_lost(make_clust
     cluster = make_cluster(shards=1)
     gateway, old = cluster.add_gateway(), cluster.primary()
     with contextlib.ExitStack() as stack:
-        popper, reader, listener, watcher = (stack.enter_context(gateway.connect()) for _ in range(4))
+        popper, reader, listener, sharded, watcher = (
+            stack.enter_context(gateway.connect()) for _ in range(5)
+        )
         popper.send(("BLPOP", "q", 0))
         reader.send(("XREAD", "BLOCK", 0, "STREAMS", "s", "$"))
-        assert listener.pipeline([("SUBSCRIBE", "a"), ("SSUBSCRIBE", "b")]) == [
-            ["subscribe", "a", 1],
-            ["ssubscribe", "b", 1],
-        ]
+        assert listener.call("SUBSCRIBE", "a") == ["subscribe", "a", 1]
+        assert sharded.call("SSUBSCRIBE", "b") == ["ssubscribe", "b", 1]
         assert watcher.call("WATCH", "k") == "OK"
         wait_until(lambda: old.info()["blocked_clients"] == "2", "two blocked clients")
 
@@ -141,11 +141,13 @@ def test_waiters_and_subscribers_are_carried_over_and_a_watch_is_lost(make_clust
         assert popper.read() == ["q", "job"] and reader.read() == [["s", [["1-1", ["f", "v"]]]]]
         assert watcher.pipeline([("MULTI",), ("INCR", "k"), ("EXEC",)])[-1] is None
         wait_until(lambda: heir.call("PUBSUB", "NUMSUB", "a") == ["a", 1], "the subscription to move")
-        wait_until(lambda: heir.call("PUBSUB", "SHARDNUMSUB", "b") == ["b", 1], "the shard subscription")
-        # Order holds within a channel only. Both of the links for "a" bring each message, which must come once.
+        # Both of the links for "a" bring each message, which must come once.
         for text in "12":
             assert heir.call("PUBLISH", "a", text) == 1 and listener.read() == ["message", "a", text]
-            assert heir.call("SPUBLISH", "b", text) == 1 and listener.read() == ["smessage", "b", text]
+        with pytest.raises(
+            ConnectionError
+        ):  # The old primary may have confirmed messages that it never sent.
+            sharded.read()
 
 
 def test_a_read_is_not_refused_along_with_another_clients_write(cluster):

@@ -210,16 +210,21 @@ def test_a_subscriber_to_events_stays_through_a_change_of_primary(make_cluster, 
             assert gateway.call("SET", "a", 1) == "OK" and texts(subscriber, 1) == ["set"]
 
 
-def test_a_shard_subscriber_stays_while_its_primary_restarts_and_leads_again(make_cluster):
-    cluster = make_cluster(shards=1, replicas=0, spares=2)
+@pytest.mark.parametrize("replicas", [0, 2])
+def test_a_shard_subscriber_is_closed_if_its_primary_dies_with_a_message_unsent(
+    network, make_cluster, replicas
+):
+    cluster = make_cluster(shards=1, replicas=replicas, spares=2 - replicas)
     gateway, node = cluster.add_gateway(), cluster.primary()
     with gateway.connect() as subscriber:
         assert subscriber.call("SSUBSCRIBE", "{a}")
+        (port,) = re.findall(r" addr=\S+:(\d+)", node.call("CLIENT", "LIST", "TYPE", "pubsub"))
+        drop_packets(f"tcp sport {node.port} tcp dport {port} tcp flags psh")
+        publish(node, "S", "unsent")
         node.kill()
         node.start()
-        wait_until(lambda: node.call("PUBSUB", "SHARDNUMSUB", "{a}")[1], "the subscription to return")
-        publish(node, "S", "again")
-        assert texts(subscriber, 1) == ["again"]
+        with pytest.raises(ConnectionError):
+            subscriber.read()
 
 
 @pytest.mark.slow

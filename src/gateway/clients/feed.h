@@ -104,6 +104,7 @@ class Subscriber::Feed final : public Link {
   std::int64_t run = 0;  // Its node's.
   bool questioned = false;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
+  Instant left_at;        // When the first of those moved.
   bool wanted = true;
   bool lacks_twins =
       false;  // Its node is older than 0.3.1, so a pattern itself must bring its notifications.

@@ -113,7 +113,6 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
     feed.ask_whether_late(asked.key);
   locate_feeds(asked.key, entry->second);
-  ask_why_cut_short(asked.key, entry->second);
   if (settle(asked.key, entry->second, feed.heard_at())) user_.on_subscribed("");
 }
 

@@ -12,7 +12,8 @@ void Subscriber::note_break(Feed& feed) {
   for (auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed) continue;
-    entry.cut_short |= key.first == ChannelKind::kShard;
+    // No other node has the messages that a primary had confirmed and not yet sent when it failed.
+    if (key.first == ChannelKind::kShard && !entry.awaited) return user_.on_subscription_broken();
     if (const auto slot = placement->second.events_of) lost_events_.emplace(feed.node(), *slot);
     const auto covers = [&, lanes = entry.lanes](const auto& other) {
       return other.first != &feed && other.second.is_whole(lanes);
@@ -31,7 +32,7 @@ void Subscriber::await_last_events(Feed& feed, Placement& placement) {
   feed.request({"GATEWAY", "RUN"}, {.after_events_of = slot});
 }
 
-// As for a shard channel, once the slot has another primary.
+// Only a failure excuses the loss of a primary's last events, and the slot's next primary knows of that.
 void Subscriber::ask_about_lost_events() {
   std::erase_if(lost_events_, [&](const auto& lost) {
     const auto& [node, slot] = lost;
@@ -48,17 +49,8 @@ void Subscriber::abandon_leaving(Feed& feed) {
   if (!lost_events_.empty()) retry_soon();
   for (const Key& key : std::exchange(feed.leaving, {})) {
     const auto entry = entries_.find(key);
-    if (entry == entries_.end() || key.first != ChannelKind::kShard) continue;
-    entry->second.cut_short = true;
-    ask_why_cut_short(key, entry->second);
-  }
-}
-
-// Only a failure excuses the loss of a primary's last messages.
-void Subscriber::ask_why_cut_short(const Key& key, Entry& entry) {
-  for (const auto& [feed, placement] : entry.feeds) {
-    if (placement.confirmed && feed->ready() && std::exchange(entry.cut_short, false) && !entry.awaited)
-      feed->request({"GATEWAY", "HANDED", std::to_string(key_slot(key.second))}, {.whether_late = true});
+    if (entry != entries_.end() && key.first == ChannelKind::kShard && !entry->second.awaited)
+      user_.on_subscription_broken();
   }
 }
 

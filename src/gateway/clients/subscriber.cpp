@@ -180,6 +180,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     await_last_events(*feed, placement);
     const bool owes_events = is_of_events(key.first, key.second) && !feed->owes_events_of.empty();
     if ((key.first != ChannelKind::kShard && !owes_events) || !placement.confirmed) continue;
+    if (feed->leaving.empty()) feed->left_at = now;
     feed->leaving.insert(key);
     entry.moved_on = false;
   }
@@ -298,7 +299,8 @@ void Subscriber::place_all(Instant now) {
     if (!feed.leaving.empty() && feed.is_silent(now, kFeedPatience / 2) &&
         !std::ranges::binary_search(map_.nodes(), feed.node()))
       abandon_leaving(feed);
-    if (!feed.leaving.empty() && feed.is_silent(now)) user_.on_subscription_broken();
+    if (!feed.leaving.empty() && now > feed.left_at + kFeedPatience && feed.is_silent(now))
+      user_.on_subscription_broken();
     if (!feed.leaving.empty()) due_ = std::min(due_, now + kLongestFeedPause);
     if (!feed.wanted && feed.leaving.empty()) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }

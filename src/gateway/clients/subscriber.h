@@ -136,7 +136,6 @@ class Subscriber {
     Instant starved_since = kNever;   // It needs a link, and none is free.
     Instant deaf_since = kNever;      // It is not in force at some node that publishes.
     std::int64_t epoch = 0;           // Of its latest placement that was confirmed.
-    bool cut_short = false;           // A former primary's link has ended before its subscription did.
     bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
     std::uint64_t command = 0;        // The one that added it.
     std::size_t bytes = 0;            // As they were counted then.
@@ -158,7 +157,6 @@ class Subscriber {
   void await_last_events(Feed& feed, Placement& placement);
   void ask_about_lost_events();
   void abandon_leaving(Feed& feed);
-  void ask_why_cut_short(const Key& key, Entry& entry);
   void close_if_deaf(Entry& entry, const std::vector<Source>& sources, Instant now);
   void question_suspects(Instant now);
   // Its command may yet fail, and the client would then take a message for a later command's reply.

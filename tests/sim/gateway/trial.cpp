@@ -130,23 +130,36 @@ class Trial {
   }
 
   // A new client can be passed on before it has subscribed, and a gateway that stops closes all its clients.
-  bool subscriber_is_at_stopped_gateway() const {
-    const Wire& wire = subscriber_->wire();
+  bool subscriber_is_at_stopped_gateway(const Application& subscriber) const {
+    const Wire& wire = subscriber.wire();
     return drained_ && gateways_.back().times_taken_in(wire) > gateways_.front().times_taken_in(wire);
   }
 
   // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
   // failure is no reason, except below protocol level 3.
   void subscribe() {
+    subscribe_to_shard();
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    if (subscriber_ != nullptr && !has_skipped_a_message() && !subscriber_is_at_stopped_gateway() &&
-        cluster_.keeps_order() && cluster_.feeds_harmed() == feeds_harmed_before_)
+    if (subscriber_ != nullptr && !has_skipped_a_message() &&
+        !subscriber_is_at_stopped_gateway(*subscriber_) && cluster_.keeps_order() &&
+        cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
     subscriber_ = &add_application(gateways_.front());
     subscriber_->stop();
-    subscription_ = &subscriber_->send({"SSUBSCRIBE", keys_.front()});
     news_ = &subscriber_->send({"SUBSCRIBE", "news"});
+  }
+
+  // A shard channel has only its primary, so a crash is a reason too.
+  void subscribe_to_shard() {
+    if (shard_subscriber_ != nullptr && shard_subscriber_->connected()) return;
+    const unsigned reasons = cluster_.feeds_harmed() + cluster_.crashes();
+    if (std::exchange(reasons_before_, reasons) == reasons && shard_subscriber_ != nullptr &&
+        !subscriber_is_at_stopped_gateway(*shard_subscriber_) && cluster_.keeps_order())
+      throw Violation{"a subscriber was closed for nothing", "of a shard channel"};
+    shard_subscriber_ = &add_application(gateways_.front());
+    shard_subscriber_->stop();
+    subscription_ = &shard_subscriber_->send({"SSUBSCRIBE", keys_.front()});
   }
 
   void replace() {
@@ -159,7 +172,7 @@ class Trial {
     if (!stage_.random.chance(0.1))
       return cluster_.strike(harsh_ ? kLongestHarshFault : kLongestMildFault, harsh_);
     if (Application& application = applications_[stage_.random.below(applications_.size())];
-        &application != subscriber_)
+        &application != subscriber_ && &application != shard_subscriber_)
       application.hang_up();
     add_application(gateways_[stage_.random.below(2)]).start();
   }
@@ -182,7 +195,7 @@ class Trial {
     publisher.stop();
     publisher.send({"SPUBLISH", keys_.front(), "hello"});
     stage_.run_to(stage_.now() + 1s);
-    if (subscription_->done() && subscriber_->shard_messages != 1)
+    if (subscription_->done() && shard_subscriber_->shard_messages != 1)
       throw Violation{"a subscriber was not carried over"};
     if (const auto missed = message_missed_in_silence())
       throw Violation{"an open subscriber missed a message", *missed, true};
@@ -203,7 +216,9 @@ class Trial {
   std::deque<Replacement> replacements_;
   std::deque<Application> applications_;
   Application* subscriber_ = nullptr;
+  Application* shard_subscriber_ = nullptr;
   unsigned feeds_harmed_before_ = 0;
+  unsigned reasons_before_ = 0;
   bool drained_ = false;
   const Operation* subscription_ = nullptr;
   const Operation* news_ = nullptr;
