@@ -151,8 +151,10 @@ int restore(const Arguments& arguments, const Settings& settings) {
   if (arguments.given("--match")) selection.pattern = settings.pattern;
   selection.force = settings.force;
   selection.slots = chosen_slots(arguments, settings);
+  const std::vector<tools::Claim> numbers =
+      tools::number_a_run(settings.job(), selection.slots.value_or(SlotSet::all()));
   fmt::print(stderr, "Checking the backup\n");
-  tools::Restore restore(settings.job(), selection, settings.replace);
+  tools::Restore restore(settings.job(), selection, settings.replace, numbers);
   show_plan(restore);
   restore.check();
   if (settings.plan_only) return 0;
@@ -180,8 +182,9 @@ Action define_restore(Arguments& arguments) {
                      "Put back only the keys that match this pattern, while all others are served");
   arguments.flag("--replace", settings->replace,
                  "Delete the keys that are in those slots, or that match, first");
-  arguments.flag("--force", settings->force,
-                 "Go on even if --match would pause a shard for long, or --until names a time at a standby");
+  arguments.flag(
+      "--force", settings->force,
+      "Go on even if --match would change very much at once, or --until names a time at a standby");
   arguments.flag("--yes", settings->yes, "Do not ask before deleting them");
   arguments.flag("--plan", settings->plan_only, "Only check the backup and show the sizes");
   return [arguments, settings] { return restore(arguments, *settings); };

@@ -112,8 +112,10 @@ struct MoveChunk {
   bool last = false;
   std::string_view bytes;
   std::optional<feed::Place> source;  // With the last: where the source's stream had come to.
+  bool followed =
+      false;  // As in feed::TimeMark. The slots' reader may be away, and come to the target later.
 
-  QUORATE_FIELDS(last, source)
+  QUORATE_FIELDS(last, source, followed)
 };
 
 // How many MoveChunk frames the target's in-sync copies have confirmed. The first, for none, accepts the

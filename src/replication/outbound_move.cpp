@@ -137,7 +137,7 @@ std::optional<std::size_t> OutboundMove::send_chunk(Instant now) {
   bytes_sent_ += part.size();
   ++frames_sent_;
   unconfirmed_.push_back(part.size());
-  wire::MoveChunk chunk{last};
+  wire::MoveChunk chunk{.last = last, .followed = rounds_.followed()};
   if (last) chunk.source = {context_.view->shard, source_->position()};
   wire::send(context_.host, link_, chunk, part);
   if (last) {

@@ -22,7 +22,7 @@ Primary::Primary(Context& context, Instant now)
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
       in_sync_size_(context.view->copies) {
-  if (context.copy.stream().marks.followed()) followed_until_ = now + feed::kKeepLogFor;
+  if (context.copy.stream().marks.followed()) note_reader(now);
   view_changed(now);
 }
 
@@ -134,6 +134,11 @@ Offset Primary::committed() const {
   return std::min(context_.copy.stream().commit, context_.copy.commit_to_log());
 }
 
+void Primary::note_reader(Instant now) {
+  followed_until_ = now + feed::kKeepLogFor;
+  rounds_.set_followed(true);
+}
+
 // Returns the oldest part of the stream to keep in memory for feeds. One that is further behind reads the
 // log.
 Offset Primary::tend_feeds(Instant now) {
@@ -145,7 +150,7 @@ Offset Primary::tend_feeds(Instant now) {
     if (needs && end - *needs <= context_.options.backlog_bytes / 4) needed = std::min(needed, *needs);
     return !sender || sender->ended();
   });
-  if (!feeds_.empty()) followed_until_ = now + feed::kKeepLogFor;
+  if (!feeds_.empty()) note_reader(now);
   rounds_.set_followed(now < followed_until_);
   return needed;
 }
@@ -169,6 +174,7 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
           },
           [&](const wire::Offer& offer) { return accept(link, offer); },
           [&](const wire::MoveChunk& chunk) {
+            if (chunk.followed) note_reader(now);
             return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
           },
           [&](const wire::Receipt& receipt) {

@@ -67,6 +67,7 @@ class Primary {
   std::size_t copies_with(Room room) const;
   Instant hold_writes(Instant now);
   void trim(Instant now);
+  void note_reader(Instant now);
   Offset tend_feeds(Instant now);
   feed::Watermark watermark(Round first) const;
 

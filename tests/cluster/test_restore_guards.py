@@ -233,6 +233,22 @@ def test_a_recovery_of_the_roll_ends_a_restores_claim(make_cluster):
     assert "recovered" in cluster.primary().call(*claim)
 
 
+def test_a_restore_that_is_held_up_by_its_files_yields_to_a_later_one(make_cluster, folder):
+    cluster, backup = make_cluster(shards=1, replicas=0), folder / "backup"
+    cluster.run("backup", cluster.address, backup)
+    slow = shutil.copytree(backup, folder / "slow") / "manifest.json"
+    slow.unlink()
+    os.mkfifo(slow)
+    restore = Process(folder / "restore.log")
+    restore.spawn([QUORATE, "restore", cluster.address, str(slow.parent), "--replace", "--yes"])
+    with slow.open("w") as manifest:
+        cluster.run("restore", cluster.address, backup, "--replace", "--yes")
+        assert cluster.call("SET", "hold", "acknowledged") == "OK"
+        manifest.write((backup / "manifest.json").read_text())
+    assert restore.wait_down() == 1 and "a later restore" in restore.log()
+    assert cluster.call("GET", "hold") == "acknowledged"
+
+
 def test_a_restore_that_pauses_inside_a_value_does_not_stop_expiry(make_cluster):
     node = make_cluster(shards=1, replicas=0).primary()
     with node.connect() as restore:

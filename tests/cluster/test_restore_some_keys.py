@@ -73,6 +73,19 @@ def test_a_slot_that_would_pause_its_shard_needs_force(make_cluster, folder):
     assert cluster.call("STRLEN", "seen") == 68_000_001
 
 
+@pytest.mark.parametrize("saved, later", [(3 << 20, 0), (1, 35_000)], ids=["large", "many-deletions"])
+def test_a_small_node_takes_only_a_small_slot_without_force(make_cluster, folder, saved, later):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="20mb")
+    node = cluster.primary()
+    assert node.call("SET", "{hold}", os.urandom(saved)) == "OK"
+    cluster.run("backup", cluster.address, folder / "backup")
+    fill(node, (("SET", f"{{hold}}{number}", 1) for number in range(later)))
+    assert "--force" in cluster.run(*restore_command(cluster, folder, "{hold}*"), check=False).stderr
+    assert node.call("DBSIZE") == 1 + later
+    cluster.run(*restore_command(cluster, folder, "{hold}*", "--force"))
+    assert node.call("DBSIZE") == 1
+
+
 def test_values_that_were_cut_short_are_not_put_back_without_room(make_cluster, folder):
     cluster = make_cluster(shards=1, replicas=0, maxmemory="10mb")
     node = cluster.primary()

@@ -309,3 +309,26 @@ def test_a_shard_that_restarts_from_its_snapshot_still_keeps_its_log_for_the_bac
         backup.wait_saved()
     restore(cluster, backup.folder, moment)
     assert cluster.call("GET", "trip") == "then"
+
+
+def test_a_shard_that_was_added_while_the_backup_was_away_keeps_its_log_for_it(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, spares=1, backlog_memory="8mb", compact_after="1mb")
+    with Following(cluster, folder / "backup") as backup:
+        backup.wait_saved()
+        assert backup.terminate() == 0
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        key, added = cluster.key(1), cluster.primary(1)
+        assert added.call("SET", key, "then") == "OK"
+        moment = next_moment()
+        assert all(added.call("SET", key, random.randbytes(1 << 20)) for _ in range(24))
+        assert added.call("SET", key, "the last value")
+
+        def compacted():
+            added.call("BGSAVE")
+            return b"the last value" in (added.dir / "snapshot").read_bytes()
+
+        wait_until(compacted)
+        backup.start()
+        backup.wait_saved()
+    restore(cluster, backup.folder, moment)
+    assert cluster.call("GET", key) == "then"

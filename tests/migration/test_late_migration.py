@@ -52,6 +52,20 @@ def test_a_failover_of_the_target_hides_no_stray_write(make_peers, make_cluster,
     assert migration.wait_down() == 1 and f"with {stray[0].lower()}" in migration.log()
 
 
+def test_a_target_that_restarts_with_its_keys_is_left_alone(make_peers, make_cluster, follow):
+    ours, (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
+    migration = ready(follow, ours, [peer])
+    migration.pause()
+    assert peer.call("SET", "hold", 250) == peer.call("SAVE") == "OK"
+    peer.kill()
+    peer.start()
+    wait_until(lambda: peer.call("GET", "hold"), "the keys to load")
+    migration.resume()
+    wait_until(lambda: not migration.running or not peer.call("GET", "hold"), "an outcome")
+    assert peer.call("GET", "hold") == "250"
+    assert migration.wait_down() == 1 and "has restarted" in migration.log()
+
+
 @both_ways
 def test_a_cut_over_that_wakes_late_leaves_a_later_ones_fence(make_peers, make_cluster, follow, inward):
     def pause_in_the_cut_over():

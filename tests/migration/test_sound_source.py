@@ -30,6 +30,20 @@ def test_the_copy_outlasts_a_source_that_restarts_without_its_keys(
     assert migration.wait_down() == 1 and LOST in migration.log()
 
 
+def test_an_old_snapshot_at_another_address_is_no_failover(make_peers, make_cluster, follow):
+    (peer, other), (node,) = make_peers(replicas=1), make_cluster(shards=1, replicas=0).nodes
+    migration = ready(follow, [peer], [node])
+    assert peer.call("SAVE") == peer.call("SET", "late", 1) == "OK"
+    wait_until(lambda: peek(node, "EXISTS", "late") == 1, "the late key")
+    for server in peer, other:
+        server.kill()
+    peer.port = other.port
+    peer.start()
+    wait_until(lambda: not migration.running or peek(node, "EXISTS", "late") == 0, "an outcome")
+    assert peek(node, "EXISTS", "late") == 1
+    assert migration.wait_down() == 1 and LOST in migration.log()
+
+
 def test_a_plain_copy_stops_when_its_source_restarts_empty(make_peers, make_cluster, folder):
     (peer,), (node,) = make_peers(), make_cluster(shards=1, replicas=0).nodes
     with peer.connect() as connection:

@@ -49,7 +49,7 @@ bool refuse_if_withheld(Call& call) {
                call.db.pairings().where(std::mem_fn(&keyspace::Pairing::halted)))
                   .empty())
     return call.fail(text_of(resp::Reason::kUncopied)), true;
-  const SlotSet& restoring = call.db.holds().withheld().restoring;
+  const SlotSet restoring = call.db.holds().withheld().restoring & owned_slots(call);
   const SlotSet& migrating = call.db.holds().withheld().migrating;
   if (restoring.empty() && (migrating & owned_slots(call)).empty()) return false;
   call.fail(restoring.empty() ? text_of(resp::Reason::kMigrating) : kRestoring);
@@ -268,9 +268,8 @@ void begin_migration(Call& call) {
   if (families_of(call).cluster.service.router.routing().level < kThirdProtocolLevel)
     return call.fail("ERR A migration needs protocol level 3; upgrade every node first");
   const keyspace::Holds& holds = call.db.holds();
-  if (!holds.withheld().restoring.empty())
-    return call.fail(
-        fmt::format("ERR A restore of slots {:.100} has not ended", holds.withheld().restoring.text()));
+  if (const SlotSet restoring = holds.withheld().restoring & owned_slots(call); !restoring.empty())
+    return call.fail(fmt::format("ERR A restore of slots {:.100} has not ended", restoring.text()));
   const SlotSet* const own = holds.slots_of(Hold::Kind::kMigration, call[4]);
   const SlotSet taken = own != nullptr ? owned_slots(call) - *own : owned_slots(call);
   std::optional<Slot> occupied;
@@ -385,7 +384,8 @@ void put_keys(Call& call) {
       if (touched[slot]) describe_doubted_tokens(call.db, slot, *pattern, entries);
     }
   }
-  execute(call, fmt::format("{}{}{}", kGroupOpening, entries, kGroupClosing));
+  entries.insert(0, kGroupOpening).append(kGroupClosing);
+  execute(call, std::move(entries));
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
   if (!std::exchange(client_of(call).extras().importing.recorded, true))
     recorder_of(call).record(cluster::EventKind::kRestore, "began to restore the keys that match a pattern");

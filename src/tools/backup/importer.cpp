@@ -12,10 +12,6 @@ constexpr std::size_t kBatchesInFlight = 32;
 // A node may close a connection that is idle for longer, and a request that finds that out is in doubt.
 constexpr Duration kBriefPause = 20ms;
 
-std::string run_in(const resp::Reply& opened) {
-  return opened.elements.size() > 2 ? opened.elements[2].text : "";
-}
-
 // As persist(), for a step that is safe to repeat when it is in doubt.
 void settle(absl::FunctionRef<void()> attempt) {
   for (Instant deadline = kNever;;) {
@@ -29,6 +25,10 @@ void settle(absl::FunctionRef<void()> attempt) {
 }
 
 }  // namespace
+
+std::string run_in(const resp::Reply& opened) {
+  return opened.elements.size() > 2 ? opened.elements[2].text : "";
+}
 
 void persist(absl::FunctionRef<void()> attempt) try { attempt(); } catch (const client::Error& error) {
   if (error.lasting) throw;

@@ -31,6 +31,9 @@ struct Claim {
   std::optional<std::string> pattern;  // If it replaces only the keys that match.
 };
 
+// From the reply to QUORATE IMPORT OPEN.
+std::string run_in(const resp::Reply& opened);
+
 // Repeats an attempt that throws a passing client::Error. One try at a silent node can take all of the
 // patience, so that counts from the first failure.
 void persist(absl::FunctionRef<void()> attempt);

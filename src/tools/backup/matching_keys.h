@@ -23,6 +23,7 @@ class MatchingKeys {
   void take_deletions(Slot slot, absl::FunctionRef<void(std::string_view entry)> visit);
   // The memory that the slot's keys took at the survey.
   std::uint64_t live_bytes(Slot slot) const { return live_bytes_[slot]; }
+  std::size_t deletions(Slot slot) const { return unsaved_[slot].size(); }
 
  private:
   const BackupContents& contents_;

@@ -23,6 +23,10 @@ constexpr std::uint64_t kUsualKeysBesideAPut = 20'000;
 // Of memory, for the matching keys of one slot. A node takes up to about a second to build the first.
 constexpr std::uint64_t kLargestBriefPut = 64 << 20;
 constexpr std::uint64_t kLargestPut = 1 << 30;
+constexpr std::uint64_t kBytesLikeADeletion = 64;
+// A node holds several copies of a request for a moment, so a small node takes only this share of maxmemory.
+constexpr std::uint64_t kPutsInMaxmemory = 16;
+constexpr std::uint64_t kHarmlessPut = 2 << 20;
 
 // Whether restores that have stopped are all that holds a resharding up, so that no slot moves.
 bool waits_for_restores(const Json& status) {
@@ -39,9 +43,25 @@ bool waits_for_restores(const Json& status) {
 
 }  // namespace
 
+std::vector<Claim> number_a_run(const BackupJob& job, const SlotSet& slots) {
+  std::vector<Address> nodes = fetch_nodes(job);
+  std::vector<ShardSlots> shards = fetch_shards(nodes, job.access, {});
+  std::erase_if(shards, [&](const ShardSlots& shard) { return (shard.slots & slots).empty(); });
+  std::vector<Claim> numbers(shards.size());
+  client::fan_out(shards.size(), [&](std::size_t index) {
+    try {
+      client::Client primary(shards[index].primary, job.access, 3s);
+      numbers[index] = {run_in(primary.demand({"QUORATE", "IMPORT", "OPEN"})), shards[index].slots};
+    } catch (const client::Error&) {
+      // The restore may not need this shard. If it does, its check asks again, and names the trouble.
+    }
+  });
+  return numbers;
+}
+
 // One clock that runs ahead must not expire keys, so the tool takes the earlier of the cluster's and its own.
 // If its user may not ask, it leaves all expiry to the nodes.
-Restore::Restore(BackupJob job, Selection selection, bool replace)
+Restore::Restore(BackupJob job, Selection selection, bool replace, const std::vector<Claim>& numbers)
     : job_(bound_to_its_cluster(std::move(job))),
       replace_(replace),
       contents_(job_, std::move(selection),
@@ -52,6 +72,8 @@ Restore::Restore(BackupJob job, Selection selection, bool replace)
     const Slot first = restored.ranges().front().first;
     targets_.push_back(
         {shard, restored, std::make_unique<KnownPrimary>(nodes_, job_.access, shard.primary, first)});
+    if (const auto number = std::ranges::find(numbers, shard.slots, &Claim::slots); number != numbers.end())
+      targets_.back().run = number->run;
   }
   const Session session(job_.seed, job_.access);
   client::fan_out(targets_.size(), [&](std::size_t index) {
@@ -81,7 +103,6 @@ void Restore::check() {
   if (contents_.pattern() && status.at("protocol_level") < kThirdProtocolLevel)
     throw std::runtime_error(
         "--match needs protocol level 3, so nothing was changed. Upgrade every node first");
-  if (contents_.pattern()) check_slot_sizes();
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
     check(target);
@@ -98,15 +119,20 @@ void Restore::check() {
   }
 }
 
-void Restore::check_slot_sizes() const {
-  slots().for_each([&](Slot slot) {
-    const std::uint64_t bytes = saved_bytes(slot);
-    if (bytes <= (contents_.forced() ? kLargestPut : kLargestBriefPut)) return;
+void Restore::check_slot_sizes(const Target& target) const {
+  const std::uint64_t limit = contents_.forced()      ? kLargestPut
+                              : target.maxmemory == 0 ? kLargestBriefPut
+                                                      : std::clamp(target.maxmemory / kPutsInMaxmemory,
+                                                                   kHarmlessPut, kLargestBriefPut);
+  target.restored.for_each([&](Slot slot) {
+    const std::uint64_t weight = saved_bytes(slot) + kBytesLikeADeletion * matching_.deletions(slot);
+    if (weight <= limit) return;
     throw std::runtime_error(fmt::format(
-        "the keys of slot {0} that match take {1}. They must change at once, which would pause their whole "
-        "shard, "
-        "so nothing was changed. Narrow the pattern, or restore all of that slot with --slots {0}{2}",
-        slot, shown_bytes(bytes), bytes <= kLargestPut ? ", or give --force to accept the pause" : ""));
+        "slot {0} would get {1} and lose {2} keys at once, which could pause its shard or overfill its "
+        "memory. "
+        "Nothing was changed. Narrow the pattern, or restore all of that slot with --slots {0}{3}",
+        slot, shown_bytes(saved_bytes(slot)), matching_.deletions(slot),
+        weight <= kLargestPut ? ", or give --force" : ""));
   });
 }
 
@@ -129,8 +155,8 @@ void Restore::check(const Target& target) const {
                     "{}. Nothing was changed",
                     name, shown_bytes(target.bytes_after), shown_bytes(target.disk)));
   }
-  if (replace_ || contents_.pattern() || target.restored != target.shard.slots || !contents_.has_functions())
-    return;
+  if (contents_.pattern()) return check_slot_sizes(target);
+  if (replace_ || target.restored != target.shard.slots || !contents_.has_functions()) return;
   client::Client primary(target.primary->address(), job_.access, kBackupTimeout);
   if (!primary.demand({"FUNCTION", "LIST"}).elements.empty())
     throw std::runtime_error(name + " holds functions, and so does the backup: give --replace");

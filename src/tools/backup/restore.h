@@ -6,6 +6,10 @@
 
 namespace quorate::tools {
 
+// A run's numbers from those shards of the slots that answer, each with its shard's slots. They are taken
+// before the backup is read, so that a run which is held up there counts as the earlier one.
+std::vector<Claim> number_a_run(const BackupJob& job, const SlotSet& slots);
+
 class Restore {
  public:
   // A shard that owns some of the slots.
@@ -18,12 +22,12 @@ class Restore {
     std::uint64_t bytes_after = 0;
     std::uint64_t maxmemory = 0;
     std::uint64_t disk = 0;
-    std::string run;    // As in Claim. The first check takes it, and every try keeps it.
+    std::string run;    // As in Claim. Every try keeps it.
     std::string token;  // Of the present try to load it.
   };
 
   // Checks the files and measures the cluster, and changes nothing.
-  Restore(BackupJob job, Selection selection, bool replace);
+  Restore(BackupJob job, Selection selection, bool replace, const std::vector<Claim>& numbers);
 
   const SlotSet& slots() const { return contents_.slots(); }
   const BackupContents& contents() const { return contents_; }
@@ -44,7 +48,7 @@ class Restore {
   using ShareTask = absl::FunctionRef<void(const BackupContents::Part&, const SlotSet& share)>;
   void for_each_share(BackupProgress& progress, ShareTask task) const;
   void replace_slots(BackupProgress& progress);
-  void check_slot_sizes() const;
+  void check_slot_sizes(const Target& target) const;
   void put_matching_keys(BackupProgress& progress);
   void put_slots(BackupProgress& progress, absl::FunctionRef<bool(Slot)> wanted);
   std::uint64_t saved_bytes(Slot slot) const { return contents_.bytes_in({slot, slot}); }

@@ -11,22 +11,20 @@ std::string lineage_of(const Side& side, const Address& node) {
 }
 
 SourceHistory::SourceHistory(const Side& side, client::Client& primary)
-    : address_(primary.address()),
-      run_(info(primary, "server")["run_id"]),
-      lineage_(lineage_of(side, address_)) {
+    : run_(info(primary, "server")["run_id"]), lineage_(lineage_of(side, primary.address())) {
   if (side.is_quorate()) return;
   auto replication = info(primary, "replication");
   reached(replication["master_replid"], number_in(replication["master_repl_offset"]));
   parent_stream_ = replication["master_replid2"];
   parent_end_ = number_in(replication["second_repl_offset"]);
+  was_replica_ = number_in(info(primary, "stats")["total_net_repl_input_bytes"]) != 0;
 }
 
 bool SourceHistory::continues(const SourceHistory& earlier) const {
   if (!lineage_.empty()) return lineage_ == earlier.lineage_;
   if (stream_ == earlier.stream_) return true;
   // A server that restarts from a snapshot goes on from there, however old that is.
-  const bool restarted = address_ == earlier.address_ && !same_process(earlier);
-  return parent_stream_ == earlier.stream_ && (!restarted || parent_end_ > earlier.offset_);
+  return parent_stream_ == earlier.stream_ && (was_replica_ || parent_end_ > earlier.offset_);
 }
 
 void SourceHistory::reached(const std::string& stream, std::uint64_t offset) {

@@ -22,13 +22,13 @@ class SourceHistory {
   void reached(const std::string& stream, std::uint64_t offset);
 
  private:
-  Address address_;
   std::string run_;
   std::string lineage_;
   std::string stream_;  // The replication id.
   std::uint64_t offset_ = 0;
   std::string parent_stream_;     // The one that it had before its promotion or restart.
   std::uint64_t parent_end_ = 0;  // The first offset of that stream which it lacks.
+  bool was_replica_ = false;      // Since this process started.
 };
 
 }  // namespace quorate::migrate

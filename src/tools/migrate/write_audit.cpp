@@ -64,8 +64,12 @@ std::map<Address, WriteAudit::Reading> WriteAudit::read_servers() {
     auto replication = info(server, "replication");
     if (led && replication["role"] != "master")
       throw client::RefusedError(server.address().text() + " is no longer a primary");
-    const Reading reading{info(server, "server")["run_id"], replication["master_replid"],
-                          number_in(replication["master_repl_offset"]), writes_run(server), led};
+    const Reading reading{info(server, "server")["run_id"],
+                          replication["master_replid"],
+                          number_in(replication["master_repl_offset"]),
+                          writes_run(server),
+                          server.demand({"DBSIZE"}).integer != 0,
+                          led};
     const std::lock_guard lock(mutex);
     readings[server.address()] = reading;
   };
@@ -120,6 +124,12 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
   if (before.slots && before.slots != slots) return void(unexplained_ = unexplained_ | *slots);
 
   const bool restarted = now.run != before.reading.run;
+  if (restarted && now.led && now.has_keys) {
+    strays_.try_emplace(
+        server, fmt::format("another client may have written to slots {:.80} of the target, since {} has "
+                            "restarted, and has keys but not its counts",
+                            slots->text(), server.text()));
+  }
   const bool was_reset = !restarted && std::ranges::any_of(before.reading.writes, [&](const auto& earlier) {
     return calls_of(now.writes, earlier.first) < earlier.second;
   });
@@ -134,7 +144,7 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
   }
   if (names.empty()) return;
   unexplained_ = unexplained_ | *slots;
-  strays_.try_emplace(
+  strays_.insert_or_assign(
       server, fmt::format("another client has written to slots {:.80} of the target, at {}, with {:.200}",
                           slots->text(), server.text(), fmt::to_string(fmt::join(names, " or "))));
 }

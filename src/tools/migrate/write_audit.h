@@ -34,6 +34,7 @@ class WriteAudit {
     std::string stream;  // The replication id, which changes at a promotion.
     std::uint64_t offset = 0;
     WriteCounts writes;
+    bool has_keys = false;
     std::optional<SlotSet> led;  // If it is one of the side's primaries.
   };
   // A server's count may grow from `reading` by no more than the migration's grows from `own`.

@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 
+#include <array>
+
 #include "client/fan_out.h"
 #include "os/entropy.h"
 #include "tools/admin/live_changes.h"
@@ -196,15 +198,15 @@ class RedisWriteBlock final : public WriteBlock {
   static Limits read(client::Client& server) {
     return limits_in(server.demand({"CONFIG", "GET", kReplicas, kLag}));
   }
-  // Returns what the server had just before.
+  // Returns what the server had just before. The two go in one packet, since a full server refuses MULTI.
   static Limits exchange(client::Client& server, Limits limits) {
-    server.demand({"MULTI"});
-    server.demand({"CONFIG", "GET", kReplicas, kLag});
-    server.demand(
+    server.queue({"CONFIG", "GET", kReplicas, kLag});
+    server.queue(
         {"CONFIG", "SET", kReplicas, std::to_string(limits.replicas), kLag, std::to_string(limits.lag)});
-    const std::vector<resp::Reply> replies = server.demand({"EXEC"}).elements;
-    if (replies.at(1).is_error())
-      throw client::RefusedError(server.address().text() + ": " + replies[1].text);
+    const std::array replies{server.receive(), server.receive()};
+    for (const resp::Reply& reply : replies) {
+      if (reply.is_error()) throw client::RefusedError(server.address().text() + ": " + reply.text);
+    }
     return limits_in(replies[0]);
   }
   // No request changes a setting on a condition. So if another run has come between, its value is put back.
