@@ -4,7 +4,8 @@
 
 **Cause.** Lua's own functions use the C library's `rand`, and Redis uses the generator of `lrand48`.
 
-**Fix.** Both functions now use `lrand48`. The tester's script finds all 200 numbers equal to Valkey's.
+**Fix.** Both functions now use that generator. The tester's script finds all 200 numbers equal to Valkey's.
+The first fix called glibc's `lrand48`, which starts from zero. A model tester found that a node's first numbers were then near zero. The generator now starts as in Redis, which `test_a_new_node_draws_the_numbers_that_a_new_redis_draws` checks.
 
 **Test.** `ScriptTest.ASeedGivesTheNumbersThatRedisGives`.
 

@@ -9,6 +9,7 @@ working memory, the undo log, removals' effects, the data that tiny elements tak
 **Fix.** Each request has one `Allowance`. Every effect under an undo log checks the log and the allocator's count against it, and commands take their working memory from it. The room also bounds all effects, and every reply that can be large.
 Lua gets a third of the room, not all of it: with all, the new test saw 172 MiB in a container of 160.
 It also saw 165 MiB for a read in `ONCE`, which stores its reply. That now gets half of a request's room, and a reply's buffer no longer doubles past its limit.
+The first fix charged `RDBDUMP` for vectors that double. A model tester found that a list of 24 MB could then not be migrated from a container of 256 MiB. The export now reserves its exact size, which `test_a_long_list_that_fits_can_be_exported` checks.
 A hook in `operator new` would need no care in each command. It was rejected because an exception in the middle of a change cannot be undone.
 
 **Tests.** `test_memory_of_commands.py` runs every command that can work on a whole value: alone, in a script, in a transaction and in `ONCE`. It reads the kernel's high-water mark after each.

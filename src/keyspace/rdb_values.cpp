@@ -18,14 +18,20 @@ using Kind = rdb::Value::Kind;
 rdb::StreamId exported(StreamId id) { return {id.millis, id.sequence}; }
 StreamId imported(rdb::StreamId id) { return {id.millis, id.sequence}; }
 
+// Growing by doubling would take twice as much.
+template <typename T>
+void reserve_within(Allowance& allowance, std::vector<T>& elements, std::size_t count) {
+  allowance.take(count * sizeof(T));
+  elements.reserve(count);
+}
+
 void export_string(std::string_view string, rdb::Value& value, Allowance& allowance) {
-  allowance.take_element_of(value.strings);
   allowance.take(string.size());
   value.strings.push_back(string);
 }
 
 void export_hash(const Hash& hash, rdb::Value& value, Allowance& allowance) {
-  value.strings.reserve(2 * hash.size());
+  reserve_within(allowance, value.strings, 2 * hash.size());
   hash.for_each([&](const Field& field) {
     for (const std::string_view string : {field.name, field.value}) export_string(string, value, allowance);
     if (field.deadline == kNoDeadline) return;
@@ -36,8 +42,12 @@ void export_hash(const Hash& hash, rdb::Value& value, Allowance& allowance) {
 
 void export_stream(const Stream& stream, rdb::Value& value, Allowance& allowance) {
   rdb::Stream& out = value.stream;
+  std::size_t pairs = 0;
+  stream.entries().walk({}, StreamId::max(),
+                        [&](const StreamEntry& entry) { return pairs += entry.pairs, true; });
+  reserve_within(allowance, out.entries, stream.size());
+  reserve_within(allowance, value.strings, 2 * pairs);
   stream.entries().walk({}, StreamId::max(), [&](const StreamEntry& entry) {
-    allowance.take_element_of(out.entries);
     out.entries.push_back({exported(entry.id), entry.pairs});
     for (ByteReader names(entry.names), values(entry.values); names.left() > 0;) {
       export_string(names.string(), value, allowance);
@@ -106,14 +116,18 @@ rdb::Value export_value(Keyspace& keyspace, std::string_view key, Allowance allo
       break;
     case Type::kList:
       value.kind = Kind::kList;
+      reserve_within(allowance, value.strings, item.as<List>()->size());
       item.as<List>()->elements().for_each(add);
       break;
     case Type::kSet:
       value.kind = Kind::kSet;
+      reserve_within(allowance, value.strings, item.as<Set>()->size());
       item.as<Set>()->for_each(add);
       break;
     case Type::kSortedSet:
       value.kind = Kind::kSortedSet;
+      reserve_within(allowance, value.strings, item.as<SortedSet>()->size());
+      reserve_within(allowance, value.scores, item.as<SortedSet>()->size());
       item.as<SortedSet>()->for_each([&](std::string_view name, double score) {
         add(name);
         value.scores.push_back(score);

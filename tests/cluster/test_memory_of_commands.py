@@ -135,6 +135,13 @@ def test_no_command_on_a_large_key_passes_the_container(node, kind, width):
     assert not over
 
 
+def test_a_long_list_that_fits_can_be_exported(node):
+    for _ in range(25):
+        node.call("RPUSH", "k", *[1234] * 100_000)
+    wait_until(lambda: not isinstance(node.call("RDBDUMP", "k", 11), Error), "the payload", 20)
+    assert node.peak() <= TOTAL
+
+
 def test_a_compressed_payload_is_not_unpacked_past_the_container(node):
     copies = 1_000_000
     packed = b"\x00x" + b"\xe0\xff\x00" * copies

@@ -54,3 +54,8 @@ def test_a_transfer_is_whole_or_absent_whether_its_node_stalls_or_stops_it(make_
         assert [connection.read() for _ in range(100)] == ["OK"] * 100
         assert "was stopped" in connection.call("EVAL", TRANSFER, 2, "{t}a", "{t}b", 10**12)
     assert node.call("MGET", "{t}a", "{t}b") == ["-100", "100"]
+
+
+def test_a_new_node_draws_the_numbers_that_a_new_redis_draws(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    assert cluster.call("EVAL", "return {math.random(1e6), math.random(1e6)}", 0) == [396465, 840486]

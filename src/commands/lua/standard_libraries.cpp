@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <cstdlib>
+#include <random>
 
 #include "commands/lua/libraries.h"
 
@@ -28,9 +28,13 @@ int guard_insert(lua_State* lua) {
   return guard_modification(lua);
 }
 
-// Redis draws from the generator of lrand48, and scripts rely on the numbers that follow a seed.
+// Redis draws from the generator of lrand48, and scripts rely on the numbers that follow a seed. This is the
+// state in which Redis starts it.
+thread_local std::linear_congruential_engine<std::uint64_t, 0x5deece66d, 11, 1ULL << 48> generator(
+    0x1234abcd330e);
+
 int draw_random(lua_State* lua) {
-  const double fraction = static_cast<double>(::lrand48() % INT32_MAX) / INT32_MAX;
+  const double fraction = static_cast<double>((generator() >> 17) % INT32_MAX) / INT32_MAX;
   const int count = lua_gettop(lua);
   if (count == 0) return lua_pushnumber(lua, fraction), 1;
   if (count > 2) return luaL_error(lua, "wrong number of arguments");
@@ -41,7 +45,10 @@ int draw_random(lua_State* lua) {
   return 1;
 }
 
-int seed_random(lua_State* lua) { return ::srand48(luaL_checkint(lua, 1)), 0; }
+int seed_random(lua_State* lua) {
+  generator.seed(std::uint64_t{static_cast<std::uint32_t>(luaL_checkint(lua, 1))} << 16 | 0x330e);
+  return 0;
+}
 
 int guard_table_walk(lua_State* lua) {
   Sandbox::of(lua).spend(lua, lua_objlen(lua, 1));
