@@ -69,3 +69,26 @@ def test_a_large_message_to_many_comes_whole_or_closes_them(gateway, way):
 def test_one_request_for_many_subscriptions_closes_its_client(gateway):
     with gateway.connect() as client, pytest.raises(ConnectionError):
         client.call("SUBSCRIBE", *(f"__keyspace@0__:{n}" for n in range(200_000)))
+
+
+def test_writes_run_once_when_their_link_is_closed_for_another_clients_reply(make_cluster):
+    """Each reply fits alone, but those of all shards do not fit together."""
+    cluster = make_cluster(shards=4, replicas=0, maxmemory="1gb", client_memory="1gb")
+    gateway = cluster.add_gateway(memory=MEMORY)
+    large, counters = ([cluster.key(shard, name) for shard in range(4)] for name in ("large", "counter"))
+    assert all(cluster.call("SETRANGE", key, 30_000_000, "x") for key in large)
+    count = 0
+
+    def lose_a_link():
+        nonlocal count
+        with contextlib.ExitStack() as stack:
+            for key in large:
+                stack.enter_context(gateway.connect()).send(("GET", key))
+            for _ in range(200):
+                count += 1
+                assert writer.pipeline(("INCR", key) for key in counters) == [count] * 4
+        return gateway.metric("links_lost_total") > 0
+
+    with gateway.connect() as writer:
+        wait_until(lose_a_link, "a link to be closed")
+    assert gateway.peak() <= MEMORY << 20
