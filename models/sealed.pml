@@ -7,8 +7,10 @@
  * A folder is five bits, each relative to the present, so writes, records, beats and restarts have no bound.
  * A ballot is one step at any two voters. A write reaches all of its copies or none. The seats are fixed.
  *
- * The code asks for more than this: two trusted logs where the record names two, and a wait for silent nodes. Both
- * only take steps away, and are a defence against LIMIT_NO_WITNESS.
+ * WAITS is the default rule: a restarted copy stands only once every node has shown its log, and none is later. It
+ * needs no witness, so it is checked with any disks put back unseen, while some folder has every write. Without
+ * WAITS, the operator has set restart-without-silent. The code then asks for more than this: a second trusted log,
+ * and a wait. Both only take steps away, and are a defence against LIMIT_NO_WITNESS.
  *
  * OLD is how many nodes' folders may be copied. With ANY_OLD, every node may get any contents whose seal or beat
  * is wrong. MEMORY lets a power cut take a log's last write. */
@@ -18,7 +20,7 @@
 #define OLD 1
 #endif
 #define ALL    7
-#define HAS    1        /* every acknowledged write. No rule may read this bit */
+#define HAS    1        /* every acknowledged write. A rule may only compare two logs by it */
 #define NAMED  2        /* its log is of a copy that the newest record names */
 #define VOTED  4        /* its table has the newest record */
 #define SEALED 8
@@ -55,10 +57,24 @@ hidden byte i, no_lost_write, one_chain, comes_back;
 #else
 #define WITNESSED(n) ((old[n] & FRESH) == 0)
 #endif
+#define SURVIVES (IS(0, HAS) || IS(1, HAS) || IS(2, HAS))
+#ifdef WAITS              /* comparing two logs shows that one has a write which the other lacks */
+#define LATEST(n)    (IS(n, HAS) || !(IN(0, up) && IS(0, HAS) || IN(1, up) && IS(1, HAS) || IN(2, up) && IS(2, HAS)))
+#ifdef BREAK_F4_SILENT
+#define MAY_STAND(n) (IN(n, trusted) && IS(n, NAMED) && (IN(n, live) || LATEST(n)))
+#else
+#define MAY_STAND(n) (IN(n, trusted) && IS(n, NAMED) && (IN(n, live) || up == ALL && LATEST(n)))
+#endif
+#define REMEMBERS(q) true                       /* the voters may have forgotten any record */
+#define LOSES_NONE(n) (IS(n, HAS) || !SURVIVES)
+#else
 #define MAY_STAND(n) (IN(n, trusted) && IS(n, NAMED) && (IN(n, live) || PROVES))
+#define REMEMBERS(q) KNOWS(q)
+#define LOSES_NONE(n) IS(n, HAS)
+#endif
 
 inline choose(q, next) {
-  CHECK(one_chain, KNOWS(q));
+  CHECK(one_chain, REMEMBERS(q));
   members = next; live = live & members;
   for (i : 0 .. 2) {
     old[i] = old[i] & ~VOTED; disk[i] = (IN(i, q) -> disk[i] | VOTED : disk[i] & ~VOTED);
@@ -70,7 +86,11 @@ inline take_over(n, q) {
   d_step {
     SUB(q, VOTERS) && MAY_STAND(n);
     primary = n; live = live | BIT(n); choose(q, live);
-    CHECK(no_lost_write, IS(n, HAS))
+    CHECK(no_lost_write, LOSES_NONE(n));
+    if :: !IS(n, HAS) ->          /* no folder had them all, so this log is the shard's history from now on */
+          for (i : 0 .. 2) { old[i] = old[i] & ~HAS }
+          disk[n] = disk[n] | HAS
+       :: else fi
   }
 }
 #define LEADS(q) (SUB(q, VOTERS) && IN(primary, live))
@@ -108,7 +128,7 @@ inline check(n) {
 inline reseat(n) {
   d_step {
     IN(n, up) && trusted == OTHERS(n) && !IS(n, SEALED | FRESH); printf("> node %d is seated afresh\n", n);
-    CHECK(one_chain, KNOWS(OTHERS(n)));
+    CHECK(one_chain, REMEMBERS(OTHERS(n)));
     disk[n] = disk[n] | VOTED | SEALED | FRESH; old[n] = old[n] & ~FRESH; trusted = ALL;
 #ifndef DRAFT_F1_CARRY
     disk[n] = disk[n] & ~NAMED
@@ -147,7 +167,7 @@ init {
 #ifdef DRAFT_F1_RESEALS            /* each run seals the folder as it starts */
   EACH(3, reseal)
 #endif
-#ifndef MEMORY                  /* one trusted in-sync copy needs no other */
+#if !defined(MEMORY) && !defined(WAITS)          /* one trusted in-sync copy needs no other */
   :: d_step { CHECK(comes_back, STANDS(0) && STANDS(1) && STANDS(2)) }
 #endif
   od

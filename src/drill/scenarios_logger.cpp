@@ -85,7 +85,7 @@ Scenarios logger_scenarios() {
            Scenario::kRoot,
            5,
            1,
-           {"restart-wait=1s"}}};
+           {"restart-wait=1s", "restart-without-silent=yes"}}};
 }
 
 }  // namespace quorate::drill

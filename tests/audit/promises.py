@@ -69,12 +69,14 @@ SCENARIOS = {
         logged_primary_is_cut_off blackout_while_logging logged_primary_is_lost_and_logger_reboots""",
         "loggers",
         f"restart-wait={RESTART_WAIT}s",
+        "restart-without-silent=yes",
         shards=5,
     ),
     "seals": Scenario(
         "blackout_and_a_dark_rack cold_start_damaged blackout_amid_change copied_folders rolled_back_disks",
         "power-cuts seals",
         f"restart-wait={RESTART_WAIT}s",
+        "restart-without-silent=yes",
         shards=5,
     ),
     "restores": Scenario(

@@ -121,7 +121,7 @@ def test_a_stopped_cluster_moves_to_new_disks_with_one_command(make_cluster, ack
 
 @pytest.mark.parametrize("owner_changes", [False, True])
 def test_a_site_comes_back_from_a_power_cut_without_a_rack(make_cluster, owner_changes):
-    cluster = make_cluster(restart_wait="1s")
+    cluster = make_cluster(restart_wait="1s", restart_without_silent="yes")
     keys = [cluster.key(shard) for shard in SHARDS]
     wait_for_beats(cluster)
     set_all(cluster, keys, "kept")
@@ -136,6 +136,38 @@ def test_a_site_comes_back_from_a_power_cut_without_a_rack(make_cluster, owner_c
     cluster.wait_healthy()
     cluster.wait_identical()
     assert not any("may be an older one" in node.log() for node in cluster.nodes)
+
+
+def test_by_default_a_shard_waits_for_its_silent_copy_or_an_operator(make_cluster):
+    cluster = make_cluster(shards=1, restart_wait="100ms", hold_time="10ms")
+    set_all(cluster, ["key"], "kept")
+    wait_for_beats(cluster)
+    silent, *others = cluster.copies()
+    for node in cluster.nodes:  # So that none lives to drop another.
+        node.pause()
+    cut_power(cluster)
+    cluster.start(others)
+    wait_until(
+        lambda: all(node.admin("NODE")["seated"] for node in others), "the voters to trust their folders"
+    )
+    assert_refused(others, ["key"], f"write; start {silent.address}")
+    assert "nothing, unless" in cluster.run("recover", cluster.address, "--yes", *cluster.gone()).stdout
+    assert cluster.call("GET", "key") == "kept"
+
+
+def test_copies_of_running_nodes_that_are_written_over_their_folders_serve_nothing(make_cluster):
+    cluster = make_cluster(shards=1, restart_wait="100ms", hold_time="10ms")
+    set_all(cluster, ["key"], "old")
+    wait_for_beats(cluster)
+    for node in cluster.nodes:
+        shutil.copytree(node.dir, f"{node.dir}-copy")
+    set_all(cluster, ["key"], "new")
+    wait_for_beats(cluster)
+    cut_power(cluster)
+    for node in cluster.nodes:
+        shutil.copytree(f"{node.dir}-copy", node.dir, dirs_exist_ok=True)
+    cluster.start()
+    assert_refused(cluster.nodes, ["key"], "quorate recover")
 
 
 def test_a_node_that_stops_at_once_gives_a_last_beat(make_cluster):

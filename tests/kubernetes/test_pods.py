@@ -48,7 +48,11 @@ def test_a_rolling_update_with_client_certificates_and_slow_names_costs_no_error
 
 @pytest.mark.parametrize("how", ["deleted", "killed at once", "killed in turn"])
 def test_all_pods_go_and_one_stays_pending(release, how):
-    release.install(shards=3, spares=int(how == "deleted"), nodes={"settings": {"restart-wait": "3s"}})
+    release.install(
+        shards=3,
+        spares=int(how == "deleted"),
+        nodes={"settings": {"restart-wait": "3s", "restart-without-silent": "yes"}},
+    )
     before, old, (gateway,) = release.status(), release.pods("node"), release.pods("gateway")
     loads = [release.load(address, timeout=3) for address in (NODES, GATEWAYS)]
     held = next(pod for pod in old if by_pod(before)[pod.name]["role"] == "primary")

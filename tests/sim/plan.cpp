@@ -102,6 +102,7 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
   vary(random, plan.first_retransmit, {200ms});
   vary(random, plan.folders, {Folders::kWitnessedImages, Folders::kWitnessedImages, Folders::kUnsealed});
   if (random.chance(0.8)) plan.cluster.restart_wait = one_of<Duration>(random, {0ms, 200ms, 1s, 3s});
+  plan.cluster.restart_without_silent = Random(plan.seed).chance(0.5);
   plan.replication.log_first = plan.mix != Mix::kSecondDeaths || seed % 10 != 0;
   return plan;
 }

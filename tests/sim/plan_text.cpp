@@ -43,6 +43,7 @@ void visit_fields(auto& plan, const auto& visit) {
   visit("rebuilds_per_host", plan.cluster.rebuilds_per_host);
   visit("large_roll", plan.cluster.large_roll);
   visit("restart_wait", plan.cluster.restart_wait);
+  visit("restart_without_silent", plan.cluster.restart_without_silent);
   visit("log_first", plan.replication.log_first);
   visit("ack_after", plan.replication.ack_after);
   visit("rounds_in_flight", plan.replication.rounds_in_flight);

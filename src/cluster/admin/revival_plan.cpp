@@ -255,6 +255,8 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
       : !record.find(plan.choice->id) ? risk_to_outsider(record, plan.choice)
       : record.logger && damage.empty()
           ? "nothing, unless its disk was rolled back: as the only full copy, this node synced every write"
+      : has_sound_log(map_, record, *plan.choice) && damage.empty()
+          ? "nothing, unless its disk was rolled back: this node was in sync, and its folder is sound"
       : !damage.empty()
           ? "writes acknowledged after the end of this node's log are lost, even those followed by WAITAOF"
           : "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are "

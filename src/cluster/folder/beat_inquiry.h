@@ -25,6 +25,7 @@ class BeatInquiry {
 
   bool has_verdict() const { return stage_ >= Stage::kWaiting; }
   bool wait_is_over() const { return stage_ == Stage::kOver; }
+  bool awaits(const NodeId& keeper) const { return !wait_is_over() && !answered_.contains(keeper); }
 
  private:
   enum class Stage { kNotBegun, kAsking, kLastCall, kWaiting, kOver };

@@ -15,6 +15,7 @@ constexpr std::size_t kNodesThatHearEveryBeat = 24;
 constexpr std::size_t kKeepersAtATime = 1;
 
 constexpr std::size_t kLaterCopiesKept = 64;
+constexpr std::size_t kRunsKept = 64;
 
 void unseal(SealState& state) {
   for (Standing* standing : {&state.votes, &state.log}) {
@@ -30,6 +31,9 @@ void SealKeeper::load(const FoundSeal& found, bool new_id) {
   const std::optional<SealState> saved = found.state ? from_stored<SealState>(*found.state) : std::nullopt;
   state_ = saved.value_or(SealState());
   found_beat_ = state_.beat;
+  if (state_.runs.size() >= kRunsKept) state_.runs.erase(state_.runs.begin());
+  state_.runs.push_back({map_.run, found_beat_});
+  found_runs_ = state_.runs;
   if (new_id) inquiry_.forgo();
   ledger_.restore(std::exchange(state_.kept, {}));
   needs_match_ = found.match == Match::kButForTimes;
@@ -54,6 +58,7 @@ void SealKeeper::doubt(std::string_view why) {
             .node = map_.id});
   if (!QUORATE_BROKEN("F3_votes")) store_.disown_earlier_runs();
   state_.votes = Standing::kSound;  // No earlier run is left for it to speak for.
+  state_.runs.clear();
   needs_match_ = false;
   doubt_log();
 }
@@ -69,12 +74,19 @@ void SealKeeper::on(const Sender& from, const Beat& beat) {
   if (beat.asks) inquiry_.asked_by(from.node);
 }
 
+// A folder that was rolled back may have counted past such a beat while its keeper was silent.
+bool SealKeeper::lacks(const LastBeat& last) const {
+  if (last.count > found_beat_) return true;
+  const auto next = std::ranges::lower_bound(found_runs_, last.count, {}, &RunOfBeats::after);
+  return next != found_runs_.begin() && std::prev(next)->run != last.run && !QUORATE_BROKEN("F2_runs");
+}
+
 void SealKeeper::on(const Sender& from, const LastBeat& last) {
   if (last.asker != map_.run) return;
   inquiry_.answered(from.node);
   if (last.count == 0 || last.run == map_.run) return;
   if (last.count + kBeatsInFlight >= found_beat_) needs_match_ = false;
-  if (last.count <= found_beat_ || QUORATE_BROKEN("F2_beat")) return;
+  if (!lacks(last) || QUORATE_BROKEN("F2_beat")) return;
   QUORATE_PROBE("folder_behind_its_beat");
   doubt(fmt::format("it ends at beat {}, and {} has had beat {} from this node", found_beat_,
                     map_.name(from.node), last.count));
@@ -166,6 +178,7 @@ void SealKeeper::turn() {
   inquiry_.turn();
   if (!judged_ && inquiry_.has_verdict()) conclude();
   if (judged_) redeem();
+  changed_ |= std::erase_if(passed_over_, [this](const NodeId& node) { return !inquiry_.awaits(node); }) > 0;
   store_.set_standing(shown(state_.votes));
   if (std::exchange(table_saves_, store_.saves()) != store_.saves()) changed_ = true;
   // The map goes first, since it is what leaves out the runs that a doubted folder may no longer speak for.
@@ -188,7 +201,13 @@ void SealKeeper::send_beat() {
   const bool all = told_ == 0 || stopping_ || map_.nodes().size() <= kNodesThatHearEveryBeat;
   untold_ = std::min(untold_, keepers.size());
   for (std::size_t left = all ? keepers.size() : std::min(kKeepersAtATime, untold_); left > 0; --left) {
-    outbox_.send(keepers[told_++ % keepers.size()], *beat_);
+    const NodeId& keeper = keepers[told_++ % keepers.size()];
+    // This beat would replace the one that the keeper has yet to show.
+    if (judged_ && inquiry_.awaits(keeper)) {
+      passed_over_.insert(keeper);
+    } else {
+      outbox_.send(keeper, *beat_);
+    }
     if (untold_ > 0) --untold_;
   }
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/folder/beat_inquiry.h"
 #include "cluster/folder/beat_ledger.h"
@@ -53,6 +55,7 @@ class SealKeeper {
     return map_.formed() ? in_force() : map_.self().highest_level >= kThirdProtocolLevel;
   }
   Standing shown(Standing saved) const;
+  bool lacks(const LastBeat& last) const;
   void doubt(std::string_view why);
   void doubt_log();
   void check_length(const replication::Status& status);
@@ -75,6 +78,8 @@ class SealKeeper {
   CopyId noted_copy_;   // By the last save that has ended.
   CopyId noting_copy_;  // By the one that is out.
   std::uint64_t found_beat_ = 0;
+  std::vector<RunOfBeats> found_runs_;  // With this run at their end.
+  std::set<NodeId> passed_over_;        // Keepers that are owed a beat once they have answered.
   bool needs_match_ = false;  // The files' times have changed, and no other node has shown a matching beat.
   bool doubted_ = false;      // By this run.
   bool judged_ = false;       // Enough nodes have answered.

@@ -19,6 +19,14 @@ struct KeptBeat {
   QUORATE_FIELDS(node, run, count, committed)
 };
 
+// The beats that one run has counted in this folder: those above `after`, up to where the next run began.
+struct RunOfBeats {
+  RunId run;
+  std::uint64_t after = 0;
+
+  QUORATE_FIELDS(run, after)
+};
+
 struct SealState {
   std::uint64_t beat = 0;
   // A new seal vouches for nothing that was in the folder before it. So these two carry the verdict on that,
@@ -29,9 +37,10 @@ struct SealState {
       logged;  // Its `committed` may be that of a later beat, which another node has returned.
   std::vector<KeptBeat> kept;
   std::vector<CopyId>
-      later_copies;  // While the log is not sound: the last few that began after that verdict.
+      later_copies;              // While the log is not sound: the last few that began after that verdict.
+  std::vector<RunOfBeats> runs;  // The last few since the folder was last doubted, oldest first.
 
-  QUORATE_FIELDS(beat, votes, log, logged, kept, later_copies)
+  QUORATE_FIELDS(beat, votes, log, logged, kept, later_copies, runs)
   bool valid() const { return std::max(votes, log) <= Standing::kSound; }
 };
 

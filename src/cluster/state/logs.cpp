@@ -78,11 +78,22 @@ bool tail_goes_beyond(const NodeEntry& logger, const Record& record, const IdleD
   return tail->end->tenure == tail->tenure && *tail->end > own.position;
 }
 
+// Whether trusted logs may go on without this node's (F4). Disks that were rolled back together are trusted
+// too, so by default it takes other evidence that the node has no copy that is in sync: voters that have
+// forgotten nothing, or a recovery that left it out.
+bool is_dispensable(const Map& map, const Record& record, const NodeId& id) {
+  if (map.restart_without_silent || QUORATE_BROKEN("F4_silent")) return true;
+  if (record.names(id)) return false;
+  const NodeEntry* entry = map.node(id);
+  return map.roll().vouches_for(record) || (entry && entry->left_out()) || QUORATE_BROKEN("F4_dropped");
+}
+
 // Any number of folders may be older ones, so only the latest of all is sure to be intact if any is.
 bool is_latest_log(const Map& map, const Record& record, const IdleData& own, Assurance assurance) {
   const auto given_up = [&](const NodeId& id) {
     const NodeEntry* entry = map.node(id);
-    if (assurance == Assurance::kTrusted) return !entry || !entry->alive() || entry->disk_failing;
+    if (assurance == Assurance::kTrusted)
+      return (!entry || !entry->alive() || entry->disk_failing) && is_dispensable(map, record, id);
     return map.roll().recovered && entry && entry->left_out() &&
            (assurance == Assurance::kComplete || !record.find(id));
   };
@@ -296,10 +307,18 @@ bool lacks_committed_writes(const Map& map, const Record& record) {
          });
 }
 
-bool will_do_without_the_silent(const Map& map, const Record& record) {
+bool will_do_without(const Map& map, const Record& record, const std::vector<NodeId>& silent) {
+  if (!std::ranges::all_of(silent, [&](const NodeId& id) { return is_dispensable(map, record, id); }))
+    return false;
   const std::vector<const IdleData*> sound = whole_logs(map, record, Standing::kSound);
   return !sound.empty() &&
          do_without_the_silent(map, record, sound.size() + tail_seconds(map, record, *sound.front()));
+}
+
+bool has_sound_log(const Map& map, const Record& record, const NodeEntry& entry) {
+  const LogProof* log_proof = named_proof(entry, record);
+  return log_proof && !log_proof->frayed && map.roll().remembers(record) &&
+         std::ranges::count(whole_logs(map, record, Standing::kSound), log_of(entry, record)) > 0;
 }
 
 bool is_being_judged(const Record& record, const NodeEntry& entry) {

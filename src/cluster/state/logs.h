@@ -29,7 +29,9 @@ bool is_holder(const Record& record, const NodeEntry& entry);
 // The nodes whose logs must be compared before any of them leads, and that have not yet shown theirs (R3).
 std::vector<NodeId> awaited_logs(const Map& map, const Record& record);
 // Enough sound logs are at hand to go on without those, once they are trusted (F4).
-bool will_do_without_the_silent(const Map& map, const Record& record);
+bool will_do_without(const Map& map, const Record& record, const std::vector<NodeId>& silent);
+// The node's log has all that its in-sync copy acknowledged, unless its disk was rolled back unseen.
+bool has_sound_log(const Map& map, const Record& record, const NodeEntry& entry);
 // The node has a log of the shard, and has yet to check its folder with the voters (F3).
 bool is_being_judged(const Record& record, const NodeEntry& entry);
 

@@ -54,6 +54,9 @@ class Map {
   static constexpr std::size_t kTombstonesKept = 256;
 
   ClusterId cluster;
+  // This node's setting. Its operator vouches that no disk is rolled back, so trusted logs need not be
+  // compared with those of silent copies (F4).
+  bool restart_without_silent = false;
 
   bool formed() const { return roll_.number != 0; }
   const Roll& roll() const { return roll_; }

@@ -115,6 +115,10 @@ struct Record {
     const auto found = std::ranges::find(in_sync, node, &Member::node);
     return found == in_sync.end() ? nullptr : &*found;
   }
+  // In any role that gives it every acknowledged write, or the latest of them.
+  bool names(const NodeId& node) const {
+    return find(node) || logged_by(node) || std::ranges::count(eligible, node, &Member::node) > 0;
+  }
   bool appointed = false;  // From level 3: an operator has asked for this tenure, so no rebalancing ends it.
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,

@@ -73,7 +73,7 @@ Succession judge_succession(const Map& map, const Record& record, const NodeEntr
   std::vector<NodeId> silent = awaited_logs(map, record);
   if (const NodeEntry* failed = failed_latest_log(map, record)) silent.push_back(failed->id);
   if (silent.empty()) return NeedsOperator{kNoProof};
-  if (will_do_without_the_silent(map, record)) return Await{Await::For::kRestartWait, silent};
+  if (will_do_without(map, record, silent)) return Await{Await::For::kRestartWait, silent};
   return NeedsOperator{kSilentLogs, silent};
 }
 

@@ -20,6 +20,10 @@ namespace {
 using SealMatch = cluster::FoundSeal::Match;
 
 constexpr std::string_view kStampPrefix = "stamp-";
+constexpr std::string_view kTracePrefix = "sealed-";
+// Traces go in batches, since a file that vanishes fails a program that is copying the folder.
+constexpr std::uint64_t kTracesAtMost = 32;
+constexpr std::uint64_t kNanosOfSlack = 1'000'000'000;  // A file system may set a new file's times apart.
 constexpr std::size_t kSealReservedBytes = 16 << 10;
 // The latest ones. No segment changes once a later one exists, so a copy of an earlier one lacks nothing
 // unseen.
@@ -85,6 +89,34 @@ std::vector<storage::Segment> segments_in(const Folder& folder) {
   return storage::list_segments(files);
 }
 
+std::vector<std::string> names_in(const Folder& folder, std::string_view prefix) {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(folder.path())) {
+    if (std::string name = entry.path().filename(); name.starts_with(prefix))
+      names.push_back(std::move(name));
+  }
+  return names;
+}
+
+std::string traces_of(std::string_view stamp) {
+  return fmt::format("{}{}-", kTracePrefix, stamp.substr(std::min(kStampPrefix.size(), stamp.size())));
+}
+
+// Those of one stamp sort by their generation.
+std::string trace_name(std::string_view stamp, std::uint64_t generation) {
+  return fmt::format("{}{:016x}", traces_of(stamp), generation);
+}
+
+// A copy that is written over the folder in place keeps every identity. But it leaves the traces of later
+// saves, or else has had to make its own trace again, which is then younger than its time says.
+bool traces_belie(const Seal& seal, std::uint64_t generation, const Folder& folder) {
+  const std::string own = trace_name(seal.stamp.name, generation);
+  const std::optional<SealedFile> trace = look_at(folder, own);
+  return (trace && trace->identity.born_ns > trace->modified_ns + kNanosOfSlack) ||
+         std::ranges::any_of(names_in(folder, traces_of(seal.stamp.name)),
+                             [&](const std::string& name) { return name > own; });
+}
+
 SealMatch compare_with_files(const Seal& seal, const Folder& folder) {
   if (!seal.stamp.identity.is_telling()) return SealMatch::kUnknown;
   const std::optional<SealedFile> stamp = look_at(folder, seal.stamp.name);
@@ -118,7 +150,8 @@ cluster::FoundSeal SealFile::load() {
   if (!seal) return {};
   stamp_ = seal->stamp.name;
   const bool older_votes = votes_.generation() != 0 && votes_.generation() < seal->votes_generation;
-  return {older_votes ? SealMatch::kNo : compare_with_files(*seal, folder_), seal->state};
+  const bool put_back = older_votes || traces_belie(*seal, file_.generation(), folder_);
+  return {put_back ? SealMatch::kNo : compare_with_files(*seal, folder_), seal->state};
 }
 
 // On a full disk the last run's stamp must do.
@@ -151,14 +184,24 @@ void SealFile::save(std::string_view state) {
     if (std::optional<SealedFile> file = look_at(folder_, segment.name()))
       seal.segments.push_back(std::move(*file));
   }
-  if (!segments.empty()) seal.last_segment = segments.back().number;
+  // The name of the very last may not be synced yet.
+  if (segments.size() > 1) seal.last_segment = segments[segments.size() - 2].number;
   file_.save(stored(seal));
 
-  if (!std::exchange(stamps_left_, false)) return;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_.path())) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(kStampPrefix) && name != stamp_) ::unlinkat(folder_.fd(), name.c_str(), 0);
-  }
+  leave_trace();
+}
+
+// A trace is not synced, and a full disk may refuse it, since only its presence proves anything.
+void SealFile::leave_trace() {
+  const std::string trace = trace_name(stamp_, file_.generation());
+  const os::Fd made(::openat(folder_.fd(), trace.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const auto remove_all_but = [this](const std::string& kept, std::string_view prefix) {
+    for (const std::string& name : names_in(folder_, prefix)) {
+      if (name != kept) ::unlinkat(folder_.fd(), name.c_str(), 0);
+    }
+  };
+  if (stamps_left_ || (made && file_.generation() % kTracesAtMost == 0)) remove_all_but(trace, kTracePrefix);
+  if (std::exchange(stamps_left_, false)) remove_all_but(stamp_, kStampPrefix);
 }
 
 }  // namespace quorate::node

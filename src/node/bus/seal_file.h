@@ -23,6 +23,7 @@ class SealFile {
 
  private:
   bool make_own_stamp();
+  void leave_trace();  // An empty file whose name says how often the seal has been saved.
 
   const Folder& folder_;
   const TwinFile& votes_;

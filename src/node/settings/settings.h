@@ -49,6 +49,7 @@ struct Settings {
   std::string never_shed;
   Duration leave_timeout{};
   Duration restart_wait{};
+  bool restart_without_silent = false;
   bool gather_pipelines = false;
   bool log_first = true;
   replication::AckAfter ack_after{};

@@ -79,8 +79,11 @@ constexpr Setting kSettings[] = {
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
      "How long SIGTERM waits for a roll without the node, or for a word from any node that stays.", kLive},
     {"restart-wait", Time{&S::restart_wait, 0ms}, "20s",
-     "After a power cut or a stop, how long nodes whose folders prove themselves wait for silent nodes "
-     "before they go on without them."},
+     "After a power cut or a stop, how long a node waits for silent nodes to check its folder, before it "
+     "trusts that folder."},
+    {"restart-without-silent", Switch{&S::restart_without_silent}, "no",
+     "After restart-wait, a shard with two trusted folders goes on without its silent copies. If those two "
+     "disks were put back from snapshots, that loses acknowledged writes."},
     {"gather-pipelines", Switch{&S::gather_pipelines}, "no",
      "Busy clients that wait for their replies share fewer syncs. That saves processor time, but they get "
      "less throughput, and a read may wait 2 ms for other clients' writes."},

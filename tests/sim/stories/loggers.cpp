@@ -170,7 +170,9 @@ STORY(Logger, APrimaryThatLostPowerWaitsForItsLogger) {
 STORY(Logger, TheWholeClusterComesBackFromAPowerCut) {
   for (const unsigned spares : {0, 1}) {
     for (const bool old_copies_return : {false, true}) {
-      Bereft story({.shards = 7, .spares = spares, .cluster = {.restart_wait = 3s}});
+      Bereft story({.shards = 7,
+                    .spares = spares,
+                    .cluster = {.restart_wait = 3s, .restart_without_silent = !old_copies_return}});
       story.log_writes();
       story.lose(story.all(), Loss::kPowerCut);
       story.regain(old_copies_return ? story.all() : story.all_but({story.first, story.second}),

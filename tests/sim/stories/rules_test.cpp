@@ -573,6 +573,9 @@ const std::map<std::string, Telling> kStories{
     {"F4_remembers", {two_dropped_copies_meet_voters_that_have_forgotten_it, kLostWrite}},
     {"F4_frayed", {the_last_write_of_an_only_copy_is_damaged, kLostWrite}},
     {"F4_blank_end", {a_copy_with_a_recycled_log_is_left_alone_and_loses_power, "a shard stays down"}},
+    {"F2_runs", {a_snapshot_counts_past_the_beat_of_a_silent_keeper, kLostWrite}},
+    {"F4_silent", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(false); }, kLostWrite}},
+    {"F4_dropped", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(true); }, kLostWrite}},
     {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
     {"F4_unsynced", {unsynced_logs_lose_power_and_a_machine, kLostWrite}},
 

@@ -11,6 +11,7 @@ constexpr Duration kShortWait = 2s;
 
 Plan impatient(Plan plan) {
   plan.cluster.restart_wait = kShortWait;
+  plan.cluster.restart_without_silent = true;
   return plan;
 }
 
@@ -133,6 +134,46 @@ void one_disk_is_put_back_unseen_and_comes_back_alone() {
   story.heal();
 }
 
+// The snapshots are of all the nodes that answer. They may be from while the third copy was out of sync.
+void two_snapshots_meet_an_intact_copy_that_is_slow(bool was_dropped) {
+  Story story({.shards = 1, .folders = Folders::kImages, .cluster = {.restart_wait = kShortWait}});
+  const NodeNumber intact = story.candidate(0);
+  const Nodes older = story.all_but({intact});
+  if (was_dropped) story.kill(intact);
+  story.run_for(3s);
+  take_backups(story, older);
+  story.heal();
+  story.run_for(3s);
+  power_off(story, story.all());
+  restore_backups(story, older);
+  story.records.voters_may_forget();
+  power_on(story, older);
+  story.run_for(4 * kShortWait);
+  story.read(story.primary(0), 0);
+  EXPECT_THAT(ask(story, older[0], "STATUS").text, testing::HasSubstr("write; start "));
+  story.heal();
+}
+
+void a_snapshot_counts_past_the_beat_of_a_silent_keeper() {
+  Story story({.replicas = 0, .folders = Folders::kImages});
+  const NodeNumber only = story.primary(0), keeper = story.primary(2);
+  const Nodes older = story.all_but({keeper});
+  story.run_for(2s);
+  take_backups(story, older);
+  story.run_for(3s);
+  power_off(story, story.all());
+  restore_backups(story, older);
+  story.records.voters_may_forget();
+  for (int life = 0; life < 6; ++life) {
+    power_on(story, older);
+    story.run_for(2s);
+    story.cut_power(only);
+  }
+  power_on(story, story.all());
+  story.run_for(5s);
+  EXPECT_EQ(story.read(only, 0), Outcome::kRefused);
+}
+
 void unsynced_logs_lose_power_and_a_machine() {
   Story story(impatient(with_memory_acks({.shards = 5})));
   const Nodes copies = story.copies(0);
@@ -239,7 +280,7 @@ namespace {
 
 STORY(SealedFolders, ASiteComesBackWithoutAMachineOnceTheWaitIsOver) {
   for (const bool owner_changes : {false, true}) {
-    Story story({.racks = 3});
+    Story story({.racks = 3, .cluster = {.restart_without_silent = true}});
     story.run_for(3s);
     const Nodes lost = story.rack(story.machine(story.primary(0)).rack);
     power_off(story, story.all());
@@ -250,6 +291,36 @@ STORY(SealedFolders, ASiteComesBackWithoutAMachineOnceTheWaitIsOver) {
     EXPECT_LT(story.outage(), 5);
     story.heal();
   }
+}
+
+STORY(SealedFolders, ByDefaultOnlyTheShardOfASilentMachineWaitsAndARecoveryLosesNothing) {
+  Story story({.shards = 5, .cluster = {.restart_wait = kShortWait}});
+  story.run_for(3s);
+  story.clients.stop();
+  story.run_for(1s);
+  const std::map<Slot, Value> before = values_held(story);
+  const NodeNumber lost = story.primary(0);
+  power_off(story, story.all());
+  power_on(story, story.all_but({lost}));
+  story.run_for(4 * kShortWait);
+  EXPECT_EQ(story.primary(0), lost);
+  for (unsigned shard = 1; shard < 5; ++shard)
+    EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+  EXPECT_THAT(ask(story, story.primary(1), "RECOVER", "{}").text,
+              testing::HasSubstr("nothing, unless its disk"));
+  ASSERT_TRUE(recover(story, story.primary(1)));
+  story.run_for(3s);
+  EXPECT_EQ(values_held(story), before);
+}
+
+STORY(SealedFolders, RunningVotersShowThatASilentNodeWasOutOfSync) {
+  Story story({.shards = 5, .cluster = {.restart_wait = kShortWait}});
+  story.kill(story.candidate(0));
+  story.run_for(3s);
+  const Nodes copies = story.copies(0);
+  power_off(story, copies);
+  power_on(story, copies);
+  EXPECT_LT(story.outage(story.record(0).slots), 5);
 }
 
 STORY(SealedFolders, ASiteThatComesBackWholeDoesNotWait) {

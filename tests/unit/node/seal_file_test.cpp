@@ -70,22 +70,24 @@ TEST_F(SealFileTest, AChangeOfOwnerChangesOnlyTimesUntilTheNextSeal) {
   EXPECT_EQ(find().match, Match::kYes);
 }
 
+TEST_F(SealFileTest, APowerCutMayTakeTheNameOfTheLastSegmentButNoOther) {
+  for (int life = 0; life < 3; ++life) run();
+  shell("rm n/log-00000003-* n/sealed-*");
+  EXPECT_EQ(find().match, Match::kYes);
+  shell("rm n/log-00000002-*");
+  EXPECT_EQ(find().match, Match::kNo);
+}
+
 TEST_F(SealFileTest, ExposesEachWayOfPuttingACopyBack) {
-  struct Way {
-    const char* command;
-    Match within_a_run;  // After a further run, none matches.
-  };
-  for (const auto& [command, within_a_run] :
-       {Way{"rm -r n && cp -a b n", Match::kNo}, Way{"rm -r n && mv b n", Match::kNo},
-        Way{"tar -C b -c . | tar -C n -x", Match::kNo}, Way{"cp -a b/. n", Match::kButForTimes},
-        Way{"cp -r b/. n", Match::kButForTimes}, Way{"rm n/log-* && cp -a b/log-* n", Match::kNo},
-        Way{"cp b/votes.* n", Match::kNo}}) {
+  for (const char* command : {"rm -r n && cp -a b n", "rm -r n && mv b n", "tar -C b -c . | tar -C n -x",
+                              "cp -a b/. n", "cp -r b/. n", "sleep 1.1 && rm n/sealed-* && cp -a b/. n",
+                              "rm n/log-* && cp -a b/log-* n", "cp b/votes.* n"}) {
     for (const bool further_run : {false, true}) {
       shell("rm -rf n b");
       run("cp -a n b");
       if (further_run) run();
       shell(command);
-      EXPECT_EQ(find().match, further_run ? Match::kNo : within_a_run) << command << ' ' << further_run;
+      EXPECT_EQ(find().match, Match::kNo) << command << ' ' << further_run;
     }
   }
 }
