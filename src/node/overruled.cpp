@@ -29,13 +29,35 @@ std::string describe_backups(const fs::path& folder) {
   return {};
 }
 
+void append_entries_of(const SlotSet& slots, std::string_view run, std::string& entries) {
+  while (const std::optional<Entry> entry = take_entry(run)) {
+    if (entry->slot == kLibrarySlot || (entry->slot < kSlotCount && slots.contains(entry->slot)))
+      entries.append(entry->whole);
+  }
+}
+
+// A replica may have acknowledged writes that it has only buffered.
+void add_unapplied(const replication::Stream& stream, const SlotSet& slots, std::string& entries) {
+  std::string scratch;
+  for (Offset at = stream.applied; at < stream.end();) {
+    const std::string_view run = stream.backlog.entries(at, stream.end(), scratch);
+    if (run.empty()) return;
+    at = at + run.size();
+    append_entries_of(slots, run, entries);
+  }
+}
+
+std::string name_of_backup(ShardId shard, Position position, const SlotSet& slots) {
+  return fmt::format("{}shard-{}-tenure-{}-offset-{}-slots-{}", kPrefix, shard.value, position.tenure.value,
+                     position.offset.value, slots.size());
+}
+
 }  // namespace
 
-// The dataset does not change meanwhile, since the copy has no role.
 class OverruledStore::Job {
  public:
-  Job(fs::path path, const replication::Overruled& data, std::function<void()> wake)
-      : path_(std::move(path)), cursor_(data.stream.dataset.snapshot(data.slots)), wake_(std::move(wake)) {
+  Job(fs::path path, SlotSet slots, replication::EntrySource source, std::function<void()> wake)
+      : path_(std::move(path)), slots_(std::move(slots)), source_(std::move(source)), wake_(std::move(wake)) {
     post([this] {
       if (std::error_code error; fs::exists(path_ / storage::kManifestName, error))
         return void(ended_ = true);
@@ -44,16 +66,17 @@ class OverruledStore::Job {
     });
   }
 
-  void step(const replication::Overruled& data) {
-    if (!cursor_ || worker_.waiting() >= kMaxQueuedPieces) return;
+  void step() {
+    if (!source_ || worker_.waiting() >= kMaxQueuedPieces) return;
     std::string piece;
-    const bool last = cursor_->next(piece, kPieceBytes) == replication::SnapshotCursor::Step::kDone;
-    if (last) add_unapplied(data.stream, data.slots, piece);
-    post([this, piece = std::move(piece)] { writer_->add(piece); });
+    const bool last = source_(piece);
+    post([this, piece = std::move(piece)] {
+      if (!piece.empty()) writer_->add(piece);
+    });
     if (!last) return;
-    cursor_.reset();
-    post([this, slots = data.slots] {
-      storage::write_manifest(path_, {writer_->finish(slots)});
+    source_ = nullptr;
+    post([this] {
+      storage::write_manifest(path_, {writer_->finish(slots_)});
       ended_ = true;
     });
   }
@@ -62,19 +85,6 @@ class OverruledStore::Job {
   const std::string& failure() const { return failure_; }  // Once it has ended.
 
  private:
-  // A replica may have acknowledged writes that it has only buffered.
-  static void add_unapplied(const replication::Stream& stream, const SlotSet& slots, std::string& entries) {
-    std::string scratch;
-    for (Offset at = stream.applied; at < stream.end();) {
-      std::string_view run = stream.backlog.entries(at, stream.end(), scratch);
-      if (run.empty()) return;
-      at = at + run.size();
-      while (const std::optional<Entry> entry = take_entry(run)) {
-        if (entry->slot == kLibrarySlot || slots.contains(entry->slot)) entries.append(entry->whole);
-      }
-    }
-  }
-
   void post(std::function<void()> task) {
     worker_.post([this, task = std::move(task)] {
       try {
@@ -91,7 +101,8 @@ class OverruledStore::Job {
   }
 
   const fs::path path_;
-  std::unique_ptr<replication::SnapshotCursor> cursor_;
+  const SlotSet slots_;
+  replication::EntrySource source_;
   const std::function<void()> wake_;
   std::optional<storage::PartWriter> writer_;
   std::string failure_;
@@ -108,22 +119,48 @@ OverruledStore::OverruledStore(fs::path folder, Health& health, net::Errands& er
 
 OverruledStore::~OverruledStore() = default;
 
+// The dataset does not change meanwhile, since the copy has no role.
 bool OverruledStore::step(const replication::Overruled& data, Instant now) {
-  if (!job_) {
+  const auto open = [&]() -> replication::EntrySource {
+    return [&stream = data.stream, slots = data.slots,
+            cursor = std::shared_ptr(data.stream.dataset.snapshot(data.slots))](std::string& entries) {
+      const bool last = cursor->next(entries, kPieceBytes) == replication::SnapshotCursor::Step::kDone;
+      if (last) add_unapplied(stream, slots, entries);
+      return last;
+    };
+  };
+  return step(copy_job_, name_of_backup(*data.stream.shard, data.position, data.slots), data.slots, open,
+              now);
+}
+
+// Effects apply to any data, so a restore gives each key as far as these writes have made it.
+bool OverruledStore::step(const replication::OverruledTail& tail, Instant now) {
+  const auto open = [&]() -> replication::EntrySource {
+    return [slots = tail.slots, source = tail.open()](std::string& entries) {
+      std::string run;
+      const bool last = source(run);
+      append_entries_of(slots, run, entries);
+      return last;
+    };
+  };
+  return step(tail_job_, name_of_backup(tail.shard, tail.position, tail.slots) + "-log", tail.slots, open,
+              now);
+}
+
+bool OverruledStore::step(std::unique_ptr<Job>& job, const std::string& name, const SlotSet& slots,
+                          const std::function<replication::EntrySource()>& open, Instant now) {
+  if (!job) {
     if (now < retry_at_) return false;
-    const fs::path path =
-        folder_ / fmt::format("{}shard-{}-tenure-{}-offset-{}-slots-{}", kPrefix, data.stream.shard->value,
-                              data.position.tenure.value, data.position.offset.value, data.slots.size());
     try {
-      job_ = std::make_unique<Job>(path, data, wake_);
+      job = std::make_unique<Job>(folder_ / name, slots, open(), wake_);
     } catch (const std::system_error& error) {
       fail(fmt::format("starting a thread: {}", error.code().message()), now);
       return false;
     }
   }
-  job_->step(data);
-  if (!job_->ended()) return false;
-  const std::string failure = std::exchange(job_, nullptr)->failure();
+  job->step();
+  if (!job->ended()) return false;
+  const std::string failure = std::exchange(job, nullptr)->failure();
   if (!failure.empty()) {
     fail(failure, now);
     return false;

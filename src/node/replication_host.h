@@ -44,6 +44,9 @@ class ReplicationHost final : public replication::Host, public LinkUser {
   bool set_aside(const replication::Overruled& copy) override {
     return parts_.overruled.step(copy, os::now());
   }
+  bool set_tail_aside(const replication::OverruledTail& tail) override {
+    return parts_.overruled.step(tail, os::now());
+  }
   void release(const replication::Progress& progress) override {
     parts_.service.replies.release(progress, os::now());
     if (!parts_.dispatcher.first_write().is_released_by(progress)) return;

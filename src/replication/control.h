@@ -130,6 +130,15 @@ struct Revival {
   friend bool operator==(const Revival&, const Revival&) = default;
 };
 
+// None if no recovery overrules a stream that reaches `held`.
+inline std::optional<SlotSet> slots_overruled(const std::vector<Revival>& revivals, Position held) {
+  std::optional<SlotSet> slots;
+  for (const Revival& revival : revivals) {
+    if (revival.overrules(held)) slots = slots.value_or(SlotSet()) | revival.slots;
+  }
+  return slots;
+}
+
 // The last recoveries of the shard whose data the copy holds. It comes before any order that could make the
 // copy give that data up. A copy with writes that one of them overrules first has its Host set them aside.
 struct Revived {
@@ -137,6 +146,12 @@ struct Revived {
   std::vector<Revival> revivals;
 
   friend bool operator==(const Revived&, const Revived&) = default;
+};
+
+// The same for the shard whose tail the node keeps (L7).
+struct TailRevived {
+  ShardId shard;
+  std::vector<Revival> revivals;
 };
 
 // The data that the copy has shelved may be the last of its shard: load it again.
@@ -158,8 +173,8 @@ struct DropTail {
   CopyId logger;
 };
 
-using Order =
-    std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew, Confirmed, DropTail>;
+using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew, Confirmed,
+                           DropTail, TailRevived>;
 
 // ---- Reports: from the copy to the agent ----
 

@@ -1,6 +1,8 @@
 // What a ShardCopy needs from whoever drives it. No call here may call back into the ShardCopy.
 #pragma once
 
+#include <functional>
+#include <string>
 #include <string_view>
 
 #include "base/address.h"
@@ -24,6 +26,17 @@ struct Overruled {
   const Stream& stream;
   Position position;
   const SlotSet& slots;
+};
+
+// Each call appends whole entries, or none while it waits for the disk. It returns true after the last.
+using EntrySource = std::function<bool(std::string& entries)>;
+
+// A logger's tail, some of whose writes a recovery has overruled.
+struct OverruledTail {
+  ShardId shard;
+  Position position;
+  SlotSet slots;
+  std::function<EntrySource()> open;  // Each source begins at the tail's start.
 };
 
 // Before `until`, a copy needs no turn but for input from the link that it awaits, if there is one.
@@ -57,6 +70,8 @@ class Host {
   // Saves the data for an operator, step by step. It is called each turn until it returns true, and the
   // stream and the dataset do not change meanwhile.
   virtual bool set_aside(const Overruled&) { return true; }
+  // Likewise, but the copy goes on meanwhile.
+  virtual bool set_tail_aside(const OverruledTail&) { return true; }
 
   // The replies whose barriers this passes may leave.
   virtual void release(const Progress& progress) = 0;

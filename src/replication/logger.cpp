@@ -64,7 +64,8 @@ Instant Logger::connect(bool joining, Instant now) {
   const std::optional<View>& view = context_.view;
   const log::TailMarked& held = tail_.facts();
   // A restarted node may be told of an older record than the one that names its tail.
-  if (!joining || !view->wants_logger() || view->epoch < held.epoch || !copy.keeps_tails()) {
+  if (!joining || !view->wants_logger() || view->epoch < held.epoch || !copy.keeps_tails() ||
+      tail_.pinned()) {
     wanted_since_ = kNever;
     retry_after_ = {};
     return kNever;

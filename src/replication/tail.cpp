@@ -68,7 +68,15 @@ void Tail::close() {
   write(facts());
 }
 
-void Tail::drop() { open({}); }
+void Tail::drop() {
+  drop_due_ = pinned_;
+  if (!pinned_) open({});
+}
+
+void Tail::unpin() {
+  pinned_ = false;
+  if (drop_due_) drop();
+}
 
 void Tail::sync() {
   for (; !syncing_.empty() && syncing_.front().first <= disk_.synced(); syncing_.pop_front())
@@ -86,7 +94,8 @@ void Tail::snapshot_began() {
 }
 
 bool Tail::lets_publish(std::optional<ShardId> shard, Position held) const {
-  return !before_snapshot_ || (shard == facts().shard && held >= facts().history.position(*before_snapshot_));
+  return !before_snapshot_ ||
+         (!pinned_ && shard == facts().shard && held >= facts().history.position(*before_snapshot_));
 }
 
 void Tail::snapshot_published() {

@@ -46,7 +46,11 @@ class Tail {
   void append(std::string_view bytes, Offset commit);
   // It will never grow again under this id.
   void close();
-  void drop();
+  void drop();  // If it is pinned, that waits for unpin().
+  // While it is pinned, all of it stays in the log, and nobody may open it anew.
+  void pin() { pinned_ = true; }
+  void unpin();
+  bool pinned() const { return pinned_; }
   // Notes what has been synced, and starts a sync of the rest.
   void sync();
 
@@ -66,6 +70,8 @@ class Tail {
   std::deque<std::pair<LogMark, Offset>> syncing_;
   Offset synced_;
   Offset kept_;
+  bool pinned_ = false;
+  bool drop_due_ = false;
   std::optional<Offset> before_snapshot_;  // Where the part ends that the latest snapshot would replace.
 };
 

@@ -13,7 +13,7 @@ bool TailSender::receive(LinkId link, const wire::Frame& frame) {
   if (!serves(link)) return seal(link, std::get<wire::Seal>(frame));
   Reader& reader = readers_.at(link);
   const auto* ack = std::get_if<wire::Ack>(&frame);
-  if (ack == nullptr || reader.wanted || ack->end >= reader.end) return false;
+  if (ack == nullptr || reader.wanted || ack->end >= reader.tail.end()) return false;
   reader.wanted = ack->end;
   return true;
 }
@@ -27,7 +27,7 @@ bool TailSender::seal(LinkId link, const wire::Seal& request) {
     logger_.stop();
   }
   if (readers_.size() == kMaxTailReaders) context_.host.close(readers_.extract(readers_.begin()).key());
-  readers_.emplace(link, Reader{tail.id(), tail.synced_end(), context_.copy.disk().open_cursor()});
+  readers_.emplace(link, Reader{TailReader(context_.copy)});
   const log::TailMarked& facts = tail.facts();
   wire::send(context_.host, link,
              wire::Sealed{facts.history, facts.start, tail.synced_end(), facts.commit,
@@ -36,28 +36,13 @@ bool TailSender::seal(LinkId link, const wire::Seal& request) {
 }
 
 bool TailSender::answer(LinkId link, Reader& reader) {
-  const Tail& tail = context_.copy.tail();
-  if (reader.tail != tail.id()) return false;
+  if (!reader.tail.current()) return false;
   if (!reader.wanted) return true;
-  if (!reader.fetching) {
-    const std::optional<LogIndex::Span> span = tail.find(*reader.wanted);
-    if (!span) return false;
-    reader.cursor->fetch(span->log_from, std::min(span->log_to, context_.copy.disk().synced()));
-    reader.fetching = span;
-  }
-  if (!reader.cursor->ready()) return true;
-
-  const LogIndex::Span span = *std::exchange(reader.fetching, std::nullopt);
   std::string bytes;
-  while (const std::optional<std::string_view> next = reader.cursor->next_record()) {
-    const std::optional<log::Record> record = from_stored<log::Record>(*next);
-    if (!record) break;
-    if (const auto* grew = std::get_if<log::TailGrew>(&*record)) bytes += grew->bytes;
-  }
-  const std::size_t size = std::min(span.to, reader.end) - span.from;
-  if (bytes.size() < size) return false;
-  std::string_view rest(bytes.data(), size);
-  rest.remove_prefix(*std::exchange(reader.wanted, std::nullopt) - span.from);
+  if (const auto step = reader.tail.read(*reader.wanted, bytes); step != TailReader::Step::kRead)
+    return step == TailReader::Step::kWaiting;
+  reader.wanted.reset();
+  std::string_view rest = bytes;
   while (!rest.empty()) {
     const std::string_view part = rest.substr(0, context_.options.frame_bytes);
     rest.remove_prefix(part.size());

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "replication/logger.h"
+#include "replication/tail_reader.h"
 
 namespace quorate::replication {
 
@@ -19,11 +20,8 @@ class TailSender {
 
  private:
   struct Reader {
-    CopyId tail;
-    Offset end;
-    std::unique_ptr<LogCursor> cursor;
+    TailReader tail;
     std::optional<Offset> wanted;
-    std::optional<LogIndex::Span> fetching;
   };
 
   bool seal(LinkId link, const wire::Seal& request);

@@ -88,6 +88,25 @@ def test_a_recovery_keeps_the_log_of_a_logger_that_was_rebooted(make_cluster):
     assert_heals_with(cluster, values)
 
 
+def test_a_logger_that_returns_after_a_recovery_saves_its_log_as_a_backup(make_cluster):
+    cluster, primary, second, spare = lose_two(make_cluster)
+    values, key = log_writes(cluster, primary, spare), cluster.key(0)
+    cluster.kill([primary, spare])
+    second.start()
+    wait_until(lambda: second.admin("STATUS")["shards"][0]["state"] == "down", "the shard to be down")
+    report = cluster.run("recover", second.address, "--yes", *cluster.gone()).stdout
+    assert f"Its logger {spare.id[:8]}" in " ".join(report.split())
+    assert cluster.call("LRANGE", key, 0, -1) == values[:1]
+
+    spare.start()
+    wait_until(lambda: "overruled" in str(cluster.status()["problems"]), "the logger to raise a problem")
+    (backup,) = spare.dir.glob("overruled-*-log")
+    other = make_cluster(shards=1, replicas=0)
+    other.run("restore", other.address, backup)
+    assert other.call("LRANGE", key, 0, -1) == values[1:]
+    assert_heals_with(cluster, values[:1])
+
+
 def test_the_setting_keeps_writes_refused(make_cluster):
     cluster, primary, _, spare = lose_two(make_cluster, log_first="no")
     wait_until(lambda: "taking a full copy" in spare.log(), "a full copy")

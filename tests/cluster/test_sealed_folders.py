@@ -143,14 +143,15 @@ def test_by_default_a_shard_waits_for_its_silent_copy_or_an_operator(make_cluste
     set_all(cluster, ["key"], "kept")
     wait_for_beats(cluster)
     silent, *others = cluster.copies()
+    roll = cluster.status()["roll"]["number"]
     for node in cluster.nodes:  # So that none lives to drop another.
         node.pause()
     cut_power(cluster)
     cluster.start(others)
     wait_until(
-        lambda: all(node.admin("NODE")["seated"] for node in others), "the voters to trust their folders"
+        lambda: others[0].admin("STATUS")["roll"]["number"] > roll, "the voters to trust their folders"
     )
-    assert_refused(others, ["key"], f"write; start {silent.address}")
+    assert_refused(others, ["key"], f"write; start {silent.id[:8]}")
     assert "nothing, unless" in cluster.run("recover", cluster.address, "--yes", *cluster.gone()).stdout
     assert cluster.call("GET", "key") == "kept"
 

@@ -67,16 +67,7 @@ def test_all_pods_go_and_one_stays_pending(release, how):
     release.api.call("DELETE", f"{HERE}/pods", None if how == "deleted" else {"gracePeriodSeconds": 0})
 
     def serves():
-        """If a copy was dropped before the rest stopped, one in-sync copy returns, which takes an operator."""
         status = release.try_status()
-        if status and how != "killed at once" and len(by_pod(status)) == len(old) - 1:
-            record = status["shards"][shard]
-            if (
-                record["state"] == "down"
-                and len(record["in_sync"]) < 3
-                and by_pod(before)[held.name]["id"] in record["in_sync"]
-            ):
-                print(release.try_tool("recover", "--shard", str(shard), "--yes"))
         return status and status["state"] in ("ok", "degraded")
 
     for pod in old:

@@ -87,6 +87,14 @@ bool DataSide::set_aside(const replication::Overruled& data) {
   return true;
 }
 
+bool DataSide::set_tail_aside(const replication::OverruledTail& tail) {
+  if (!tail_source_) tail_source_ = tail.open();
+  if (!tail_source_(tail_entries_)) return false;
+  tail_source_ = nullptr;
+  process_.machine_.tail_set_aside = std::exchange(tail_entries_, {});
+  return true;
+}
+
 void DataSide::begin_export() {
   export_ = replica_.begin_export();
   exported_.clear();

@@ -48,6 +48,7 @@ struct Machine {
   Rings rings;
   std::optional<cluster::Receipt> receipt;
   std::map<Slot, Value> set_aside;  // What its copies have saved for the operator.
+  std::string tail_set_aside;       // The entries of the last tail that it has saved.
   bool ever_corrupted = false;
   bool powered = true;
   std::optional<replication::AckAfter> ack_after;  // If it is no longer the plan's.

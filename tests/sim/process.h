@@ -64,6 +64,7 @@ class DataSide final : private replication::Host {
   void close(replication::LinkId link) override;
   void report(replication::Report report) override;
   bool set_aside(const replication::Overruled&) override;
+  bool set_tail_aside(const replication::OverruledTail& tail) override;
   void release(const replication::Progress& progress) override;
   void abandon() override { front_.abandon(); }
 
@@ -78,6 +79,8 @@ class DataSide final : private replication::Host {
   std::map<replication::LinkId, Link> links_;
   replication::LinkId last_link_;
   replication::ShardCopy replica_;
+  replication::EntrySource tail_source_;
+  std::string tail_entries_;
   Front front_;
   std::shared_ptr<replication::Export> export_;
   Lists exported_;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/healing/resharding.h"
+#include "cluster/state/dead_shards.h"
 
 namespace quorate::cluster {
 namespace {
@@ -59,10 +60,10 @@ void require_room(const Map& map, std::span<const Transfer> transfers) {
 Json FleetVerbs::forget(const Json& request) {
   const NodeEntry& node = named_node(map_, request.at("node"));
   if (node.alive()) throw Refused(fmt::format("{} is not FAIL; drain it and stop it first", node.name()));
-  if (const Record* record = map_.recorded(node.id)) {
-    throw Refused(
-        fmt::format("{} is still in sync in shard {}, and may hold its only data; see quorate recover",
-                    node.name(), record->shard().value));
+  if (const Record* record = record_that_needs(map_, node)) {
+    throw Refused(fmt::format("{} {} shard {}, and may hold its only data; see quorate recover", node.name(),
+                              record->find(node.id) ? "is still in sync in" : "is still needed by",
+                              record->shard().value));
   }
   forgetter_.forget(node, ", as an operator asked");
   return {{"forgotten", node.id.hex()}};

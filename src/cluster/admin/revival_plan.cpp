@@ -89,7 +89,7 @@ RevivalPlanner::Nodes RevivalPlanner::survivors_of(const Record& record) const {
 RevivalPlanner::Nodes RevivalPlanner::out_of_reach_of(const Record& record) const {
   Nodes nodes;
   for (const NodeEntry& node : map_.nodes()) {
-    const bool held = record.find(node.id) || record.logged_by(node.id) || node.shard == record.shard() ||
+    const bool held = record.names(node.id) || has_logged(node, record) || node.shard == record.shard() ||
                       node.holds_data_of(record.shard());
     if (held && out_of_reach(&node)) nodes.push_back(&node);
   }
@@ -208,18 +208,27 @@ std::string RevivalPlanner::risk_to_outsider(const Record& record, const NodeEnt
   std::string risk = has_a_tail ? "the best survivor had fallen out of sync, and has since copied a logger's "
                                   "log: any write after the end of that log is lost"
                                 : "the best survivor had fallen out of sync: every write since then is lost";
-  if (record.logger && !has_a_tail) {
-    risk += fmt::format(". Its logger {} {}", map_.name(record.logger->node),
-                        splice_of(data, record.logger->copy)
-                            ? "has the latest writes, but they fit only a copy that was last in sync"
-                            : "had the latest writes, so first start that node if its folder is intact");
+  return risk + risk_to_loggers(record, survivor) + risk_of_moves(record, survivor);
+}
+
+// Names each node that has logged writes which the chosen one may lack.
+std::string RevivalPlanner::risk_to_loggers(const Record& record, const NodeEntry* choice) const {
+  const IdleData data = choice->holds_data_of(record.shard()) ? *choice->idle_data : IdleData();
+  std::string risk;
+  for (const NodeEntry& node : map_.nodes()) {
+    if (!record.logged_by(node.id) && !has_logged(node, record)) continue;
+    const replication::Spliced* spliced =
+        splice_of(data, has_logged(node, record) ? node.tail->id : record.logger->copy);
+    const bool passed = has_logged(node, record) && node.tail->end && *node.tail->end <= data.position;
+    if (passed || (spliced && spliced->proof)) continue;
+    risk += fmt::format(
+        ". Its logger {} {}", node.name(),
+        out_of_reach(&node) ? "had later writes, so first start that node if its folder is intact"
+        : holdings_.contains(node.id) && has_logged(node, record)
+            ? "has later writes, but they fit only a copy that was last in sync. It saves them as a backup"
+            : "had later writes, but has lost its log");
   }
-  for (const NodeEntry* node : out_of_reach_of(record)) {
-    if (tail_of(*node, record) && !record.logged_by(node->id) && !splice_of(data, node->tail->id))
-      risk += fmt::format(". {} has logged some of them, so first start that node if its folder is intact",
-                          node->name());
-  }
-  return risk + risk_of_moves(record, survivor);
+  return risk;
 }
 
 std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
@@ -261,6 +270,9 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
           ? "writes acknowledged after the end of this node's log are lost, even those followed by WAITAOF"
           : "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are "
             "kept, unless its disk was rolled back or damaged";
+  if (!holding_of(plan.choice).has_data_of(record.shard()) ||
+      (record.find(plan.choice->id) && !record.logger))
+    risk += risk_to_loggers(record, plan.choice);
   risk += damage;
   if (plan.choice->draining) risk += ". Its drain ends";
   if (!out_of_reach_of(record).empty()) risk += ". A node that returns with more sets that aside as a backup";

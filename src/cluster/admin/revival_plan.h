@@ -50,6 +50,7 @@ class RevivalPlanner {
   std::string why_leave_alone(const Record& record, const RecoveryScope& scope) const;
   void choose_empty_nodes(std::vector<RevivalPlan>& plans) const;
   std::string risk_to_outsider(const Record& record, const NodeEntry* survivor) const;
+  std::string risk_to_loggers(const Record& record, const NodeEntry* choice) const;
   std::string risk_of_moves(const Record& record, const NodeEntry* survivor) const;
 
   const Map& map_;

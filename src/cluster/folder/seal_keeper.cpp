@@ -77,8 +77,9 @@ void SealKeeper::on(const Sender& from, const Beat& beat) {
 // A folder that was rolled back may have counted past such a beat while its keeper was silent.
 bool SealKeeper::lacks(const LastBeat& last) const {
   if (last.count > found_beat_) return true;
+  if (QUORATE_BROKEN("F2_runs") || QUORATE_BROKEN("F2_early")) return false;
   const auto next = std::ranges::lower_bound(found_runs_, last.count, {}, &RunOfBeats::after);
-  return next != found_runs_.begin() && std::prev(next)->run != last.run && !QUORATE_BROKEN("F2_runs");
+  return next != found_runs_.begin() && std::prev(next)->run != last.run;
 }
 
 void SealKeeper::on(const Sender& from, const LastBeat& last) {

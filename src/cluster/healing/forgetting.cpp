@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/gossip/gossip.h"
+#include "cluster/state/dead_shards.h"
 
 namespace quorate::cluster {
 
@@ -27,7 +28,8 @@ void AddressReclaimer::turn() {
   look_at_ = kNever;
   for (const NodeEntry& former : map_.entries()) {
     if (!had_address(&former)) continue;
-    if (const Record* record = map_.recorded(former.id)) {
+    if (const Record* record =
+            former.forgotten() ? map_.recorded(former.id) : record_that_needs(map_, former)) {
       for (const Member& member : record->in_sync) {
         if (member.node != former.id) outbox_.send(member.node, make_probe(map_, true, false));
       }

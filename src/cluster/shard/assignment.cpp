@@ -120,6 +120,7 @@ bool Assignment::holds_last_data() const {
 
 // Its entry stops showing the tail at once, so no primary can name it while the order is on its way (S17).
 void Assignment::drop_tail() {
+  order_tail_revived();
   dropped_tail_ = std::exchange(status_->tail, std::nullopt)->id;
   orders_.add(replication::DropTail{dropped_tail_});
 }
@@ -127,11 +128,13 @@ void Assignment::drop_tail() {
 // A tail may hold the second copy of acknowledged writes, also after a record has dropped its logger. So it
 // ties this node to its shard until that has enough full copies, or a primary releases the node.
 void Assignment::review_tail() {
-  if (!status_->tail) return;
+  if (!status_->tail || !map_.formed()) return;
   const replication::TailSummary& tail = *status_->tail;
   const Record* record = map_.record(tail.shard);
+  // A recovery of lost voters gives a later epoch even to a record from before the tail.
   if (!record || record->retired() || holds_nothing(map_, *record) ||
-      (record->epoch > tail.epoch && record->in_sync.size() >= map_.min_copies()))
+      (record->epoch > tail.epoch && map_.roll().vouches_for(*record) &&
+       map_.live_copies(*record) >= map_.min_copies()))
     return drop_tail();
   // Only a recovery or an older folder gives it both. The tail would keep it from following and compacting.
   const Record* own = naming_record();
@@ -240,6 +243,14 @@ void Assignment::order_revived() {
   if (std::exchange(revived_, revived) != revived) orders_.add(std::move(revived));
 }
 
+void Assignment::order_tail_revived() {
+  const Record* logged = status_->tail ? map_.record(status_->tail->shard) : nullptr;
+  if (!logged || logged->revivals.empty()) return;
+  const std::pair news(status_->tail->id, logged->revivals.back().tenure);
+  if (std::exchange(tail_revived_, news) != news)
+    orders_.add(replication::TailRevived{logged->shard(), logged->revivals});
+}
+
 void Assignment::order_view(const Record& record) {
   const NodeEntry* primary = map_.node(record.primary().node);
   if (!primary) return;
@@ -315,6 +326,7 @@ void Assignment::turn() {
     stale_ = false;
     choose_home();
     order_revived();
+    order_tail_revived();
     order_reread();
     order_new_copy();
     const Record* record = map_.home_record();

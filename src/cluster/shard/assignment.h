@@ -82,6 +82,7 @@ class Assignment {
   void ask_to_quit(Quitting& quitting);
   void choose_home();
   void order_revived();
+  void order_tail_revived();
   void order_reread();
   void order_new_copy();
   void order_view(const Record& record);
@@ -110,8 +111,9 @@ class Assignment {
   bool stale_ = true;
   bool founding_ = false;
   bool may_rebuild_ = false;
-  std::optional<replication::View> view_;  // The last sent.
-  replication::Revived revived_;           // Likewise.
+  std::optional<replication::View> view_;   // The last sent.
+  replication::Revived revived_;            // Likewise.
+  std::pair<CopyId, Tenure> tail_revived_;  // The tail, and the last recovery that it has been told of.
   bool discarded_ = false;
   CopyId reread_;  // The last that was told to.
   CopyId ended_;   // Likewise.

@@ -14,6 +14,7 @@ class Orders {
   void add(replication::Unassign unassign);
   void add(replication::Settled settled);
   void add(replication::Revived revived) { orders_.emplace_back(std::move(revived)); }
+  void add(replication::TailRevived revived) { orders_.emplace_back(std::move(revived)); }
   void add(replication::Pause pause) { orders_.emplace_back(pause); }
   void add(replication::Confirmed confirmed) { orders_.emplace_back(confirmed); }
   void add(replication::Resume resume) { orders_.emplace_back(resume); }

@@ -335,7 +335,11 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   if (rival && rival->epoch < base.added) return std::nullopt;  // This map may lack its drop of those slots.
   QUORATE_PROBE("shard_revived");
   Change change = new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
-  change.record.anchor.reset();
+  // If the lone primary's own log is kept, a tail from the anchor still fits the copy that was last in sync.
+  const bool goes_on = has_data && !rival && base.anchor && base.find(self.id) &&
+                       self.idle_data->position.tenure == base.tenure &&
+                       self.idle_data->position.offset >= *base.anchor;
+  if (!goes_on) change.record.anchor.reset();
   // Slots that another shard has too are given up, so the other copies set all their data aside.
   add_revival(change.record,
               {change.record.tenure, has_data && !rival ? self.idle_data->position : Position(),

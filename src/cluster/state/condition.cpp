@@ -30,11 +30,11 @@ std::string lacks_proof(std::string_view advice) {
 std::string advice_on_silent(const Map& map, const Record& record, const NodeId& node) {
   if (const NodeEntry* entry = map.node(node); entry && entry->left_out()) {
     return fmt::format("a recovery left {} out, so start the node that took its place, {}or ", entry->name(),
-                       record.find(node) ? "" : "or forget it if none did, ");
+                       record.names(node) ? "" : "or forget it if none did, ");
   }
-  const char* otherwise = record.find(node)        ? "or an empty node at its address, "
-                          : record.logged_by(node) ? ""
-                                                   : "or forget it if it is gone for good, ";
+  const char* otherwise = record.find(node)    ? "or an empty node at its address, "
+                          : record.names(node) ? ""
+                                               : "or forget it if it is gone for good, ";
   return fmt::format("start {}, whose log may be later, {}or ", map.name(node), otherwise);
 }
 

@@ -1,5 +1,7 @@
 #include "cluster/state/dead_shards.h"
 
+#include "cluster/state/tails.h"
+
 namespace quorate::cluster {
 namespace {
 
@@ -22,6 +24,22 @@ bool holds_nothing(const Map& map, const Record& record) {
 bool is_dead(const Map& map, ShardId shard) {
   const Record* record = map.record(shard);
   return record && !record->retired() && !holds_nothing(map, *record) && map.live_copies(*record) == 0;
+}
+
+const Record* record_that_needs(const Map& map, const NodeEntry& node) {
+  if (const Record* record = map.recorded(node.id)) return record;
+  for (const Record& record : map.active_records()) {
+    if (!is_dead(map, record.shard())) continue;
+    const bool copy_is_back = std::ranges::any_of(record.in_sync, [&](const Member& member) {
+      const NodeEntry* entry = map.node(member.node);
+      return entry && entry->alive() && entry->holds_data_of(record.shard());
+    });
+    // The record does not say which of the shard's nodes a tail fits.
+    const bool may_splice = has_logged(node, record) ||
+                            (record.anchor && record.eligible.empty() && node.shard == record.shard());
+    if (record.names(node.id) || (may_splice && !copy_is_back)) return &record;
+  }
+  return nullptr;
 }
 
 SlotSet slots_at_stake(const Map& map, const Record& record) {

@@ -10,6 +10,10 @@ bool holds_nothing(const Map& map, const Record& record);
 
 // Any data of such a shard may be the last, however old it is.
 bool is_dead(const Map& map, ShardId shard);
+
+// A shard in which the node is in sync, or which is dead and may have acknowledged writes only in the node's
+// folder. Such a node must not be forgotten, since a recovery would then neither await nor mention it.
+const Record* record_that_needs(const Map& map, const NodeEntry& node);
 // Its own slots, and those that the source of a move has given up to it.
 SlotSet slots_at_stake(const Map& map, const Record& record);
 // Slots are on their way in, and their source may yet keep them or give them up.

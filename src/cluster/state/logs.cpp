@@ -186,15 +186,6 @@ bool tail_seconds(const Map& map, const Record& record, const IdleData& own) {
   return logger && !is_suspect(logger->tail_standing) && proof_by_logger(record, own) >= TailProof::kSynced;
 }
 
-bool trusted_logs_vouch(const Map& map, const Record& record, const IdleData& own) {
-  const Position latest = own.position;
-  const std::vector<const IdleData*> logs = whole_logs(map, record, Standing::kTrusted);
-  const auto no_later = [&](const IdleData* log) { return log->position <= latest; };
-  return latest.tenure <= record.tenure &&
-         do_without_the_silent(map, record,
-                               std::ranges::count_if(logs, no_later) + tail_seconds(map, record, own));
-}
-
 // A folder that was put back has lost writes that no log at hand has. Such a beat may be of writes that were
 // never acknowledged, so a sound copy that is sure to be in sync overrules it.
 bool falls_short_of_a_beat(const Map& map, const Record& record, Position latest) {
@@ -206,13 +197,29 @@ bool falls_short_of_a_beat(const Map& map, const Record& record, Position latest
 
 // The record says how far the log must reach, so it does not matter how old the folder is. What an earlier
 // tenure wrote beyond that, the primary may have shown to be absent.
-bool is_eligible(const Map& map, const Record& record, const NodeEntry& entry, const IdleData& log) {
-  if (std::ranges::count(record.eligible, entry.id, &Member::node) == 0 || !record.shown ||
-      !map.roll().vouches_for(record))
-    return false;
+bool is_eligible(const Record& record, const NodeEntry& entry, const IdleData& log) {
+  if (std::ranges::count(record.eligible, entry.id, &Member::node) == 0 || !record.shown) return false;
   if (log.position.tenure != record.tenure)
     return log.position == *record.shown || QUORATE_BROKEN("S18_tenure");
   return log.position >= *record.shown || QUORATE_BROKEN("S18_shown");
+}
+
+// Folders that stand at least so high show that `own` lacks nothing (F4). If the operator vouches for the
+// disks, a dropped copy's folder serves as the second, and an eligible copy's as the first.
+bool folders_vouch(const Map& map, const Record& record, const IdleData& own, Standing least) {
+  const auto no_later = [&](const IdleData* log) { return log->position <= own.position; };
+  std::size_t logs = std::ranges::count_if(whole_logs(map, record, least), no_later);
+  bool proved = logs > 0;
+  for (const NodeEntry& entry : holders(map, record)) {
+    const IdleData* log = map.restart_without_silent ? log_of(entry, record) : nullptr;
+    if (!log || record.find(entry.id) || record.logged_by(entry.id) || !entry.alive() ||
+        !has_read_its_disk(map, entry) || log->standing < least || !no_later(log))
+      continue;
+    ++logs;
+    proved |= is_eligible(record, entry, *log) || QUORATE_BROKEN("F4_proved");
+  }
+  return proved && own.position.tenure <= record.tenure &&
+         do_without_the_silent(map, record, logs + tail_seconds(map, record, own));
 }
 
 }  // namespace
@@ -310,9 +317,10 @@ bool lacks_committed_writes(const Map& map, const Record& record) {
 bool will_do_without(const Map& map, const Record& record, const std::vector<NodeId>& silent) {
   if (!std::ranges::all_of(silent, [&](const NodeId& id) { return is_dispensable(map, record, id); }))
     return false;
-  const std::vector<const IdleData*> sound = whole_logs(map, record, Standing::kSound);
-  return !sound.empty() &&
-         do_without_the_silent(map, record, sound.size() + tail_seconds(map, record, *sound.front()));
+  return std::ranges::any_of(holders(map, record), [&](const NodeEntry& entry) {
+    const IdleData* log = entry.alive() ? log_of(entry, record) : nullptr;
+    return log && folders_vouch(map, record, *log, Standing::kSound);
+  });
 }
 
 bool has_sound_log(const Map& map, const Record& record, const NodeEntry& entry) {
@@ -333,7 +341,7 @@ std::optional<Proof> proof_from_logs(const Map& map, const Record& record, const
     return Proof::kCompleteLog;
   const IdleData* log = log_of(entry, record);
   if (!log || log->resealing) return {};
-  if (is_eligible(map, record, entry, *log)) return Proof::kEligible;
+  if (is_eligible(record, entry, *log) && map.roll().vouches_for(record)) return Proof::kEligible;
   if (proof_by_logger(record, *log) == TailProof::kComplete && map.roll().vouches_for(record))
     return Proof::kSplicedTail;
   // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).
@@ -348,7 +356,8 @@ std::optional<Proof> proof_from_logs(const Map& map, const Record& record, const
   if (assurance != Assurance::kNone && is_latest_log(map, record, *log, assurance) &&
       !falls_short_of_a_beat(map, record, log->position))
     return Proof::kLatestLog;
-  if (trusted_logs_vouch(map, record, *log) && is_latest_log(map, record, *log, Assurance::kTrusted))
+  if (folders_vouch(map, record, *log, Standing::kTrusted) &&
+      is_latest_log(map, record, *log, Assurance::kTrusted))
     return Proof::kTrustedLogs;
   return {};
 }

@@ -1,10 +1,29 @@
 #include "cluster/state/tails.h"
 
 namespace quorate::cluster {
+namespace {
+
+// Whether the node's copy is to go on with a tail of that tenure, which the record does not name. A copy that
+// goes on into another tenure no longer speaks for its earlier copies.
+bool may_continue(const Map& map, const Record& record, const NodeEntry& entry, Tenure tenure) {
+  const Tenure own = entry.idle_data->position.tenure;
+  if (tenure == record.tenure) return tenure == own || !record.find(entry.id);
+  if (tenure > record.tenure && tenure == own) return true;
+  if (tenure < own) return false;
+  // Either a primary has taken over and was lost before it had a logger, or the record was lost with the
+  // voters.
+  return tenure < record.tenure ? !record.names(entry.id) : map.roll().recovered;
+}
+
+}  // namespace
+
+bool has_logged(const NodeEntry& entry, const Record& record) {
+  return entry.tail && entry.tail->shard == record.shard();
+}
 
 const replication::TailSummary* tail_of(const NodeEntry& entry, const Record& record) {
   const std::optional<replication::TailSummary>& tail = entry.tail;
-  return tail && tail->shard == record.shard() && tail->tenure >= record.tenure ? &*tail : nullptr;
+  return has_logged(entry, record) && tail->tenure >= record.tenure ? &*tail : nullptr;
 }
 
 const replication::Spliced* splice_of(const IdleData& data, CopyId logger) {
@@ -28,13 +47,11 @@ const NodeEntry* unspliced_tail(const Map& map, const Record& record, const Node
   const IdleData& data = *entry.idle_data;
   const NodeEntry* source = nullptr;
   for (const NodeEntry& other : map.nodes()) {
-    const replication::TailSummary* tail = other.alive() ? tail_of(other, record) : nullptr;
-    if (!tail || splice_of(data, tail->id)) continue;
+    const std::optional<replication::TailSummary>& tail = other.tail;
+    if (!other.alive() || !has_logged(other, record) || splice_of(data, tail->id)) continue;
     if (record.logged_by(tail->id)) return &other;
-    // A copy that goes on into another tenure no longer speaks for its earlier copies.
-    const bool continues =
-        tail->tenure == data.position.tenure || (tail->tenure == record.tenure && !record.find(entry.id));
-    if (continues && (!tail->end || *tail->end > data.position)) source = &other;
+    if (may_continue(map, record, entry, tail->tenure) && (!tail->end || *tail->end > data.position))
+      source = &other;
   }
   return source;
 }

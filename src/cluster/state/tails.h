@@ -5,6 +5,8 @@
 
 namespace quorate::cluster {
 
+// The node keeps a tail of the record's shard.
+bool has_logged(const NodeEntry& entry, const Record& record);
 // The node's tail, if that is of the record's tenure or of a later one of its shard.
 const replication::TailSummary* tail_of(const NodeEntry& entry, const Record& record);
 

@@ -299,9 +299,78 @@ STORY(Logger, WithNoFullCopyLeftTheShardStaysDown) {
 
   for (const NodeNumber node : {logger, story.last}) EXPECT_EQ(story.read(node, 0), Outcome::kRefused);
   EXPECT_THAT(story.answer("RECOVER", "{}")["shards"][0]["risk"].get<std::string>(),
-              HasSubstr("its slots come back empty"));
+              HasSubstr("its slots come back empty. Its logger"));
   EXPECT_TRUE(recover(story, story.primary(1)));
   story.finish();
+  EXPECT_FALSE(story.machine(logger).tail_set_aside.empty());
+}
+
+STORY(Logger, NeitherItNorTheLastReplicaIsForgottenWhileItsShardIsDown) {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.lose({logger, story.last}, Loss::kKill);
+  story.run_for(5s);
+  for (const NodeNumber node : {logger, story.second}) {
+    const std::string request = fmt::format(R"({{"node": "{}"}})", story.machine(node).folder.id.hex());
+    EXPECT_THAT(ask(story, story.primary(1), "FORGET", request).text, HasSubstr("still needed by shard 0"));
+  }
+  story.finish();
+}
+
+STORY(Logger, ItsTailIsSplicedThoughThePrimaryHasBegunAnotherTenure) {
+  Bereft story;
+  story.log_writes();
+  const Tenure tenure = story.record(0).tenure;
+  story.kill(story.last);
+  story.run_for(100ms);
+  story.clients.stop();
+  story.network.impair({story.last}, story.all(), {kLinkPackets});
+  story.start(story.last);
+  ASSERT_TRUE(story.run_until([&] { return story.record(0).tenure > tenure; }, 10s));
+  story.destroy(story.last);
+  story.network.mend_all();
+  story.start(story.second);
+  story.run_for(5s);
+
+  story.recover_with_no_loss();
+  story.finish();
+}
+
+STORY(Logger, ARecoveryThatKeepsThePrimaryKeepsTheAnchor) {
+  Bereft story({.shards = 7, .spares = 2});
+  const NodeNumber logger = story.log_writes();
+  const std::optional<Offset> anchor = story.record(0).anchor;
+  story.lose({logger, story.last}, Loss::kPowerCut);
+  story.start(story.last);
+  story.run_for(5s);
+  ASSERT_TRUE(recover(story, story.primary(1)));
+  story.demand_writes();
+  EXPECT_EQ(story.record(0).anchor, anchor);
+
+  story.destroy(story.last);
+  story.start(story.second);
+  story.demand_writes();
+  story.finish();
+}
+
+STORY(Logger, ItsTailOutlastsARecoveryOfVotersWhoseRecordsAreLost) {
+  Bereft story;
+  story.run_for(8s);
+  story.lose_two(Loss::kKill, 0s);
+  story.await_logger();
+  const NodeNumber logger = story.logger();
+  story.run_for(300ms);
+  const Offset committed = story.process(story.last)->data().replica().committed();
+  story.lose(story.all(), Loss::kPowerCut);
+  story.regain({logger, story.second}, Loss::kPowerCut);
+  story.run_for(3s);
+  ASSERT_FALSE(story.process(logger)->agent().map().record(ShardId(0))->logger);
+  for (const char* what : {"the voters", "the shards"}) {
+    ASSERT_TRUE(recover(story, logger)) << what;
+    story.run_for(3s);
+  }
+  ASSERT_FALSE(story.record(0).revivals.empty());
+  EXPECT_GE(story.record(0).revivals.back().kept.offset, committed);
 }
 
 STORY(Logger, ABorrowedOneKeepsItsTailWhenItsFormerShardDiesToo) {
@@ -430,6 +499,20 @@ void a_logged_primary_comes_back_from_before_its_logger() {
   story.run_for(story.plan.cluster.restart_wait + 5s);
   story.read(story.last, 0);
   story.finish();
+}
+
+void a_logger_returns_after_a_recovery() {
+  Bereft story;
+  const NodeNumber logger = story.log_writes();
+  story.cut_power(logger);
+  story.destroy(story.last);
+  story.start(story.second);
+  story.run_for(5s);
+  EXPECT_THAT(story.answer("RECOVER", "{}").dump(), HasSubstr("first start that node"));
+  EXPECT_TRUE(recover(story, story.primary(1)));
+  story.run_for(3s);
+  story.finish();
+  if (story.machine(logger).tail_set_aside.empty()) throw Violation{"committed data is overwritten", ""};
 }
 
 void a_copy_that_left_long_ago_meets_a_logger() {

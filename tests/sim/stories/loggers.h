@@ -9,6 +9,7 @@ void the_disk_of_a_logger_hangs();
 void a_second_logger_outlives_the_first_and_the_primary();
 void an_old_copy_returns_to_neither_primary_nor_logger();
 void a_logged_primary_comes_back_from_before_its_logger();
+void a_logger_returns_after_a_recovery();
 void a_copy_that_left_long_ago_meets_a_logger();
 void a_logger_comes_back_on_an_older_folder();
 void slots_are_on_their_way_to_a_shard_that_loses_two_copies();

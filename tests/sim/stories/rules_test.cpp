@@ -552,6 +552,7 @@ const std::map<std::string, Telling> kStories{
     {"L4_seal", {an_old_copy_deposes_a_primary_that_still_reaches_its_logger, kLostWrite}},
     {"L5_restarted", {a_logger_comes_back_on_an_older_folder, kLostWrite}},
     {"L6_moves", {slots_are_on_their_way_to_a_shard_that_loses_two_copies, "slots move to one full copy"}},
+    {"L7_saved", {a_logger_returns_after_a_recovery, "committed data is overwritten"}},
     {"R3_tails", {only_a_logger_keeps_its_latest_folder, kLostWrite}},
     {"S18_ends", {a_copy_that_was_once_eligible_has_missed_writes, kLostWrite}},
     {"S18_shown", {a_dropped_copy_comes_back_on_an_older_folder, kLostWrite}},
@@ -576,6 +577,7 @@ const std::map<std::string, Telling> kStories{
     {"F2_runs", {a_snapshot_counts_past_the_beat_of_a_silent_keeper, kLostWrite}},
     {"F4_silent", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(false); }, kLostWrite}},
     {"F4_dropped", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(true); }, kLostWrite}},
+    {"F4_proved", {only_dropped_copies_come_back, kLostWrite}},
     {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
     {"F4_unsynced", {unsynced_logs_lose_power_and_a_machine, kLostWrite}},
 

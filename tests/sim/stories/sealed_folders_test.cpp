@@ -174,6 +174,17 @@ void a_snapshot_counts_past_the_beat_of_a_silent_keeper() {
   EXPECT_EQ(story.read(only, 0), Outcome::kRefused);
 }
 
+void only_dropped_copies_come_back() {
+  Story story(impatient({.shards = 5, .replicas = 3, .racks = 4}));
+  const Nodes copies = story.copies(0), dropped{copies[2], copies[3]};
+  power_off(story, dropped);
+  story.run_for(2s);
+  power_off(story, copies);
+  power_on(story, dropped);
+  story.run_for(3 * kShortWait);
+  story.heal();
+}
+
 void unsynced_logs_lose_power_and_a_machine() {
   Story story(impatient(with_memory_acks({.shards = 5})));
   const Nodes copies = story.copies(0);
@@ -321,6 +332,24 @@ STORY(SealedFolders, RunningVotersShowThatASilentNodeWasOutOfSync) {
   power_off(story, copies);
   power_on(story, copies);
   EXPECT_LT(story.outage(story.record(0).slots), 5);
+}
+
+STORY(SealedFolders, CopiesThatStoppedInTurnDoWithoutTheirPrimary) {
+  for (const std::size_t left : {2, 1}) {
+    Story story(impatient({}));
+    story.network.impair(story.all(), story.all(), {Story::kinds<cluster::Assign, cluster::RelayBatch>()});
+    const NodeNumber lost = story.primary(0);
+    for (std::size_t copies = 3; copies > left; --copies) {
+      story.cut_power(story.candidate(0));
+      story.run_for(2s);
+    }
+    ASSERT_EQ(story.copies(0).size(), left);
+    power_off(story, story.all());
+    story.network.mend_all();
+    power_on(story, story.all_but({lost}));
+    EXPECT_LT(story.outage(), 6) << left;
+    story.heal();
+  }
 }
 
 STORY(SealedFolders, ASiteThatComesBackWholeDoesNotWait) {
@@ -492,6 +521,7 @@ void lose_power_and_machines(std::uint64_t seed) {
             .folders = random.chance(0.5) ? Folders::kCopies : Folders::kWitnessedImages};
   if (plan.nodes() < 3) ++plan.spares;
   plan.cluster.restart_wait = random.between(0s, 3s);
+  plan.cluster.restart_without_silent = true;
   plan.cluster.timing.replace_after = random.between(100ms, 3s);
   Story story(plan);
   story.run_for(2s);
