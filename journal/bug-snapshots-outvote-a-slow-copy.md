@@ -29,5 +29,3 @@ After a power cut or a stop, a shard with a node that stays dead needs a person 
 ## What is left
 
 If every node that the snapshots know as the shard's is rolled back, and every keeper that answers is too, old data is served although a node that joined later may be intact. Waiting for all spares would stop every shard for one dead machine, and would still miss a node that joined the cluster after the snapshots.
-
-A lead said that a node asks only its present keepers. By reading, it first asks those of its saved map, which is as old as its folder. Nothing was changed for that.

@@ -53,6 +53,7 @@ class World {
   void touch_folder(NodeNumber node);
   void spoil_last_write(NodeNumber node);  // The one block that its backup lacks.
   void put_log_back(NodeNumber node);      // In place, and nothing else.
+  void move_to_rack(NodeNumber node, unsigned rack) { machines_[node].rack = rack; }  // While it is down.
   void change_address(NodeNumber node);
   void add_seed(NodeNumber node, NodeNumber seed) { machines_[node].further_seed = machines_[seed].address; }
   void set_zone(NodeNumber node, std::string zone) { machines_[node].zone = std::move(zone); }

@@ -31,6 +31,13 @@ void BeatInquiry::begin_again() {
   returned_.clear();
 }
 
+void BeatInquiry::ask_new_keepers() {
+  if (all_answered_among_ == 0 || all_answered_among_ == map_.entries().size() || QUORATE_BROKEN("F3_grown"))
+    return;
+  all_answered_among_ = silent_keepers().empty() ? map_.entries().size() : 0;
+  if (all_answered_among_ == 0) stage_ = Stage::kNotBegun;
+}
+
 void BeatInquiry::ask_afresh(Stage stage) {
   stage_ = stage;
   stage_began_ = timers_.now();
@@ -40,6 +47,7 @@ void BeatInquiry::ask_afresh(Stage stage) {
 void BeatInquiry::count_answers() {
   if (silent_keepers().empty()) {
     stage_ = Stage::kOver;
+    all_answered_among_ = map_.entries().size();
   } else if (stage_ == Stage::kAsking && map_.seats() - silent_voters().size() >= map_.roll().majority()) {
     ask_afresh(Stage::kLastCall);
   }

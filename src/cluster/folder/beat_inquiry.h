@@ -20,6 +20,7 @@ class BeatInquiry {
   void answered(const NodeId& node) { news_ |= answered_.insert(node).second; }
   void asked_by(const NodeId& node);  // It has just started, so it may have missed the question.
   void begin_again();
+  void ask_new_keepers();                  // If the map has gained any since all the known ones answered.
   void forgo() { stage_ = Stage::kOver; }  // No node can have a beat of this one.
   void turn();
 
@@ -44,6 +45,7 @@ class BeatInquiry {
   std::set<NodeId> answered_;
   std::set<NodeId> returned_;  // Those that were asked because they asked.
   bool news_ = false;
+  std::size_t all_answered_among_ = 0;  // How many entries the map had then. Zero if the wait ran out.
   Instant stage_began_{};
   Backoff timer_;
 };

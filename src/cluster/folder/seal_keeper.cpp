@@ -176,6 +176,8 @@ bool SealKeeper::save_is_due() {
 
 void SealKeeper::turn() {
   if (!in_force()) return;
+  // An older folder has an older map, which may lack the nodes that have its later beats.
+  if (!running_copy_) inquiry_.ask_new_keepers();
   inquiry_.turn();
   if (!judged_ && inquiry_.has_verdict()) conclude();
   if (judged_) redeem();

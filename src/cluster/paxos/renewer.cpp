@@ -99,8 +99,8 @@ Renewal Renewer::merged_renewal() const {
                   .ballot_number = next_open_number(std::max(top_ballot_number_, map_.top_ballot_number())),
                   .floors = epochs_above_floors(map_),
                   .level = map_.common_level()};
-  if (!tally_.remembers()) start_afresh(renewal);
   renewal.sound = roll.level >= kThirdProtocolLevel && (tally_.is_sound() || QUORATE_BROKEN("F3_sound"));
+  if (!tally_.remembers()) start_afresh(renewal);
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
   }
@@ -118,9 +118,11 @@ Renewal Renewer::merged_renewal() const {
 // R2. If every node that has answered has an older folder, this roll had a successor already. The two must
 // share no number and no epoch, and the one that is running should replace the one that has stopped.
 void Renewer::start_afresh(Renewal& renewal) const {
-  renewal.ballot_number =
-      number_for_cold_renewal(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
   renewal.cold = renewal.level >= kThirdProtocolLevel;
+  // Folders that prove nothing may have missed any number of cold renewals, and only the clock passes those.
+  const auto number_after =
+      map_.level() >= kThirdProtocolLevel && !renewal.sound ? number_for_recovery : number_for_cold_renewal;
+  renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);

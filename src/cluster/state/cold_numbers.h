@@ -8,7 +8,8 @@
 
 namespace quorate::cluster {
 
-// A cluster counts its cold renewals in millions of ballot numbers, until it is first recovered.
+// A cluster counts its cold renewals in millions of ballot numbers, until it is first recovered, or
+// renewed by folders that prove nothing.
 inline constexpr std::uint64_t kBallotsPerColdStart = 1'000'000;
 constexpr std::uint64_t million_of(std::uint64_t number) { return number - number % kBallotsPerColdStart; }
 

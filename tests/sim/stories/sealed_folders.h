@@ -11,6 +11,7 @@ void one_disk_is_put_back_unseen_and_comes_back_alone();
 void two_snapshots_meet_an_intact_copy_that_is_slow(bool was_dropped);
 void a_snapshot_counts_past_the_beat_of_a_silent_keeper();
 void only_dropped_copies_come_back();
+void a_snapshot_is_from_before_its_keepers_joined();
 void unsynced_logs_lose_power_and_a_machine();
 void two_dropped_copies_meet_voters_that_have_forgotten_it();
 void the_last_write_of_an_only_copy_is_damaged();

@@ -174,6 +174,34 @@ void a_snapshot_counts_past_the_beat_of_a_silent_keeper() {
   EXPECT_EQ(story.read(only, 0), Outcome::kRefused);
 }
 
+// The new nodes are in another rack, so they take the place of the first keepers.
+void a_snapshot_is_from_before_its_keepers_joined() {
+  Story story({.replicas = 0, .spares = 6, .racks = 1, .folders = Folders::kImages});
+  const NodeNumber only = story.primary(0);
+  const Nodes later = story.all_but({only, story.primary(1), story.primary(2)});
+  power_off(story, later);
+  story.clients.stop();
+  story.run_for(10s);
+  for (const NodeNumber node : later) {
+    ASSERT_TRUE(
+        ask(story, only, "FORGET", fmt::format(R"({{"node": "{}"}})", story.machine(node).folder.id.hex()))
+            .ok);
+    story.damage(node, World::Damage::kEmpty);
+    story.move_to_rack(node, 1);
+  }
+  story.run_for(15s);
+  story.back_up(only);
+  power_on(story, later);
+  story.run_for(3s);
+  ASSERT_EQ(story.write(only, 0), Outcome::kDone);
+  story.run_for(3s);
+  story.cut_power(only);
+  restore_backups(story, {only});
+  story.start(only);
+  story.run_for(5s);
+  EXPECT_EQ(story.read(only, 0), Outcome::kRefused);
+}
+
 void only_dropped_copies_come_back() {
   Story story(impatient({.shards = 5, .replicas = 3, .racks = 4}));
   const Nodes copies = story.copies(0), dropped{copies[2], copies[3]};
@@ -461,6 +489,24 @@ STORY(SealedFolders, AMovedClusterNeedsOneRecoveryAndLosesNothing) {
     shut_down_all(story);
     story.heal();
   }
+}
+
+STORY(SealedFolders, EpochsRiseThoughTheFoldersAreFromSeveralRestartsAgo) {
+  Story story({.shards = 1});
+  shut_down_all(story);
+  take_backups(story, story.all());
+  for (int life = 0; life < 3; ++life) {
+    story.heal();
+    power_off(story, story.all());
+  }
+  const Epoch before = story.record(0).epoch;
+  restore_backups(story, story.all());
+  story.records.voters_may_forget();
+  power_on(story, story.all());
+  story.run_for(5s);
+  ASSERT_TRUE(recover(story, 0));
+  story.run_for(3s);
+  EXPECT_GT(story.process(0)->agent().map().epoch(ShardId(0)), before);
 }
 
 STORY(SealedFolders, ALogThatIsPutBackByItselfIsDoubted) {

@@ -1,0 +1,7 @@
+# FENCE fell after a recovery from restored folders
+
+A model tester found it. All folders were put back from a backup that was three restarts old, and `recover` went on from them. `FENCE` fell from 33431520000 to 11113520000.
+
+Their cold renewal went to the next million of ballot numbers, which passes only one forgotten restart. A cold renewal with no majority of sound folders now takes its number from the clock, as the recovery of a lost roll does. `EpochsRiseThoughTheFoldersAreFromSeveralRestartsAgo` shows it.
+
+Such a cluster's epochs have 16 digits from then on. That includes one whose folders were only moved.
