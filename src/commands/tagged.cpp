@@ -72,7 +72,10 @@ bool has_expected_scripts(const Executor::Parts& parts, const Session& session) 
 
 bool is_shed(Executor& executor, const Session& session, Prepared request) {
   request.tag = nullptr;
-  return session.expectation && session.expectation->only_repeat && !executor.need(session, request).repeats;
+  if (!session.expectation || !session.expectation->only_repeat) return false;
+  // Beside its repeats, a transaction may hold a message, which would be published anew.
+  const bool may_publish = session.in_multi && (session.transaction->flags & (kPublishes | kRunsOthers)) != 0;
+  return may_publish || !executor.need(session, request).repeats;
 }
 
 // In the same entry as the request's effects.

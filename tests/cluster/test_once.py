@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from harness import wait_until
 from test_refusals import fill, send_whole
+from test_revocation import tag
 
 FARE_HOLD = Path(__file__).parents[2] / "examples" / "fare_hold.py"
 
@@ -67,8 +68,8 @@ ANNOUNCE = "local n = redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'charges
 def ways_to_charge(name):
     """Each way's requests, and the last reply of their first run."""
 
-    def once(tag, way, *command):
-        return "ONCE", f"{{{tag}}}token:{name}:{way}", 600_000, *command, f"{{{tag}}}{name}:{way}"
+    def once(slot, way, *command):
+        return "ONCE", f"{{{slot}}}token:{name}:{way}", 600_000, *command, f"{{{slot}}}{name}:{way}"
 
     return {
         "alone": ([once("a", 1, "INCR")], 1),
@@ -102,6 +103,8 @@ def test_a_full_shard_never_says_that_a_repeat_did_not_run(make_cluster, direct)
     assert last_reply([("SET", "{a}x", 2), ("ONCE", "{a}token", 600_000, "DEL", "{a}x")]) == "OOM"
     assert last_reply([*ways_to_charge("old")["beside a write"][0], ("DEL", "{a}x")]) == "OOM"
     assert server.call("GET", "{a}x") == "1"
+    multi, repeat, run = ways_to_charge("old")["queued"][0]
+    assert last_reply([("SET", "{b}x", 1), multi, repeat, ("PUBLISH", "charges", 1), run]) == "INDOUBT"
 
 
 def test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token(make_cluster):
@@ -117,3 +120,15 @@ def test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token(make_cluster):
             wait_until(lambda: client.call("INCR", "a").code == "TRYAGAIN", "the shard to be down")
             assert client.call(*charge).code == "INDOUBT"
             assert client.pipeline([("MULTI",), charge, ("EXEC",)])[-1].code == "INDOUBT"
+
+
+def test_an_earlier_gateway_still_gets_the_oom_by_which_it_keeps_order(make_cluster):
+    node = make_cluster(shards=1, replicas=0, maxmemory="8mb").primary()
+    (*queued, run), first = ways_to_charge("old")["beside a write"]
+    with node.connect() as client:
+        assert client.pipeline([*queued, run])[-1] == first
+    fill(node)
+    for level, code in (3, "EXECABORT"), (4, "INDOUBT"):
+        with node.connect() as link:
+            link.call("GATEWAY", "HELLO", "test", "LEVEL", level)
+            assert link.pipeline([*queued, ("TAGGED", tag(1, "a", session=level), *run)])[-1][0].code == code

@@ -166,3 +166,14 @@ def test_requests_with_no_key_keep_their_order_through_a_refusal(make_cluster):
             assert codes_of_pipeline(node, client, requests) == ["OOM", "OOM"], requests
         assert codes_of_pipeline(node, client, [write, ("KEYS", "f*")]) == ["OOM", ["fare"]]
         assert client.call("FLUSHALL") == "OK"
+
+
+def test_nothing_overtakes_a_transaction_that_is_refused_for_its_message(make_cluster):
+    node = make_cluster(shards=1, replicas=0, maxmemory="8mb").primary()
+    assert node.call("RPUSH", "jobs", "first", "second") == 2
+    fill(node)
+    pop, publish = ("LPOP", "jobs"), ("PUBLISH", "taken", 1)
+    for queued in [pop, publish], [publish, pop]:
+        with node.connect() as client:
+            requests = [("SET", "other", 1), ("MULTI",), *queued, ("EXEC",), pop]
+            assert codes_of_pipeline(node, client, requests)[-2:] == ["EXECABORT", "TRYAGAIN"], queued

@@ -44,6 +44,8 @@ Verdict Checks::judge(const Offer& offer) {
   const Verdict verdict = run_checks(offer);
   if (const auto* const refusal = std::get_if<Refuse>(&verdict)) [[unlikely]]
     note_refused(offer, refusal->reason);
+  if (offer.client.in_multi && offer.client.is_behind_refused_write()) [[unlikely]]
+    note_lost_transaction(offer, verdict);
   return verdict;
 }
 
@@ -226,6 +228,15 @@ inline bool Checks::may_overtake(const Offer& offer) const {
          request.fault == commands::Prepared::Fault::kNone &&
          (request.command->only_reads_or_deletes() || offer.need.repeats) && !client.in_multi &&
          !client.is_behind_refused_key(*request.slot, executor_.keys_to_read(request, offer.need.repeats));
+}
+
+// A refused message takes its whole transaction with it, whose commands on data may come before or after it.
+void Checks::note_lost_transaction(const Offer& offer, const Verdict& verdict) {
+  Connection& client = offer.client;
+  if (!client.transaction->rejected && !std::holds_alternative<Refuse>(verdict)) return;
+  for (const std::optional<Slot> slot : {client.transaction->slot, offer.need.slot}) {
+    if (slot && !client.is_behind_refusal(slot)) client.note_refusal({Reason::kBehindRefusedWrite, slot});
+  }
 }
 
 // A refusal inside a transaction is one of all its commands. A gateway orders its clients' messages itself.

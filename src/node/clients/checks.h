@@ -100,6 +100,7 @@ class Checks {
   Verdict check_gate(const Offer& offer);
   Verdict check_migration(const Offer& offer);
 
+  static void note_lost_transaction(const Offer& offer, const Verdict& verdict);
   bool may_overtake(const Offer& offer) const;
 
   commands::Executor& executor_;

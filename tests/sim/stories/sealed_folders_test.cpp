@@ -179,10 +179,10 @@ void a_snapshot_is_from_before_its_keepers_joined() {
   Story story({.replicas = 0, .spares = 6, .racks = 1, .folders = Folders::kImages});
   const NodeNumber only = story.primary(0);
   const Nodes later = story.all_but({only, story.primary(1), story.primary(2)});
-  power_off(story, later);
   story.clients.stop();
-  story.run_for(10s);
   for (const NodeNumber node : later) {
+    story.kill(node);
+    story.run_for(30s);
     ASSERT_TRUE(
         ask(story, only, "FORGET", fmt::format(R"({{"node": "{}"}})", story.machine(node).folder.id.hex()))
             .ok);
