@@ -578,7 +578,7 @@ const std::map<std::string, Telling> kStories{
     {"F4_silent", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(false); }, kLostWrite}},
     {"F4_dropped", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(true); }, kLostWrite}},
     {"F4_proved", {only_dropped_copies_come_back, kLostWrite}},
-    {"F3_grown", {a_snapshot_is_from_before_its_keepers_joined, kLostWrite}},
+    {"F3_grown", {a_snapshot_is_from_before_its_keepers_joined, "older folders answer"}},
     {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
     {"F4_unsynced", {unsynced_logs_lose_power_and_a_machine, kLostWrite}},
 

@@ -197,9 +197,11 @@ void a_snapshot_is_from_before_its_keepers_joined() {
   story.run_for(3s);
   story.cut_power(only);
   restore_backups(story, {only});
+  // A keeper also objects to a beat that is too low, but that may come after the take-over.
+  story.drop<cluster::Beat>([](NodeNumber, NodeNumber, const auto& beat) { return !beat.asks; });
   story.start(only);
   story.run_for(5s);
-  EXPECT_EQ(story.read(only, 0), Outcome::kRefused);
+  if (story.read(only, 0) != Outcome::kRefused) throw Violation{"older folders answer", ""};
 }
 
 void only_dropped_copies_come_back() {
