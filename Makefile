@@ -77,7 +77,7 @@ kubernetes-test: build kubernetes
 
 kubernetes:
 	@scripts/install-packages test kubernetes
-	test -x build-kubernetes/bin/helm || micromamba create -qy -p $(abspath build-kubernetes) -c conda-forge kubernetes-helm=4.2 kubernetes-server=1.34 etcd=3.4
+	test -x build-kubernetes/bin/prometheus || micromamba create -qy -p $(abspath build-kubernetes) -c conda-forge kubernetes-helm=4.2 kubernetes-server=1.34 etcd=3.4 prometheus
 
 # Tries each open bug of docs/known-issues.md. Some load the machine on purpose, so run it alone.
 known-test: WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))

@@ -6,7 +6,6 @@ In the control the nodes die and their pods stay. Right: QuorateClusterDown fire
 import contextlib
 import http.client
 import json
-import shutil
 import time
 import urllib.parse
 from pathlib import Path
@@ -85,7 +84,7 @@ with Kubernetes() as k, children() as spawn:
         )
     )
     k.run(
-        shutil.which("prometheus"),
+        "prometheus",
         **{
             "config.file": k.root / "prometheus.yml",
             "storage.tsdb.path": k.root / "tsdb",
