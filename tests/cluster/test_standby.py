@@ -109,6 +109,8 @@ def test_planned_promotions_lose_nothing(make_cluster, folder):
             _, token = old.call("FENCE", "a")
             new.run("promote", new.address)
             assert gateways[old].call("SET", "a", "1").code == "STANDBY"
+            repeat = old.primary(old.shard_of("a")).call(*once)
+            assert repeat.code == "INDOUBT" and "is not the source" in repeat
             load.check(gateways[new], load.acknowledged)
             assert new.call("FENCE", "a")[1] > token
             assert new.call(*once) == 1 and gateways[new].call("FCALL", "fare", 1, "a") == 7
