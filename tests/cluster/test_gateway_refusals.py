@@ -27,6 +27,25 @@ def across_an_outage(cluster, first, later):
     return replies[1:]
 
 
+@pytest.mark.parametrize("first", [("SET", "first"), ("GET",)])
+def test_a_request_for_the_same_slot_is_refused_too(cluster, first):
+    key = cluster.key(0)
+    later = [("SET", key, "second"), ("MULTI",), ("SET", key, "third"), ("EXEC",), ("FLUSHALL",)]
+    replies = across_an_outage(cluster, (first[0], key, *first[1:]), later)
+    assert [str(reply).split()[0] for reply in replies] == [
+        "TRYAGAIN",
+        "OK",
+        "QUEUED",
+        "TRYAGAIN",
+        "TRYAGAIN",
+    ]
+
+
+def test_no_write_runs_behind_a_flush_that_has_failed(cluster):
+    (reply,) = across_an_outage(cluster, ("FLUSHALL",), [("SET", cluster.key(1), 1)])
+    assert reply.startswith("TRYAGAIN")
+
+
 def test_a_transaction_does_not_run_behind_its_refused_watch(cluster):
     key = cluster.key(0)
     assert across_an_outage(cluster, ("WATCH", key), [("MULTI",), ("SET", key, 1), ("EXEC",)])[-1] is None
@@ -54,3 +73,26 @@ def test_nothing_overtakes_a_shed_request_at_its_other_slots(cluster):
         flood.wait_for_shedding()
     pairs = [replies[1:] for batches in flood.replies.values() for replies in batches]
     assert [SHED, SHED] in pairs and [SHED, "OK"] not in pairs
+
+
+def scripted(*command):
+    return ("EVAL", "return redis.call(unpack(ARGV))", 0, *command)
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [scripted("SET", "k", 2), ("DEL", "k")],
+        [("SET", "k", 2), scripted("DEL", "k")],
+        [("SET", "k", 2), ("FLUSHALL",)],
+        [("SET", "other", 1), ("MULTI",), ("GET", "k"), ("PUBLISH", "news", 1), ("EXEC",), ("DEL", "k")],
+    ],
+)
+def test_no_deletion_overtakes_what_a_full_shard_has_refused(make_cluster, requests):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="8mb")
+    with cluster.add_gateway().connect() as client:
+        assert client.call("SET", "k", 1) == "OK"
+        wait_until(lambda: isinstance(client.call("RPUSH", "ballast", "x" * 200_000), Error), "a full shard")
+        assert cluster.primary().call("CONFIG", "SET", "maxmemory", "4mb") == "OK"
+        assert client.pipeline(requests)[0].code == "OOM" and client.call("GET", "k") == "1"
+        assert client.call("FLUSHALL") == "OK"

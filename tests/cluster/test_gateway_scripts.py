@@ -40,6 +40,43 @@ def test_a_transaction_whose_script_is_missing_does_not_run(make_cluster):
         assert cluster.primary(1).call("SCRIPT", "LOAD", ADD) == SHA and charge(client, key) == [1, 1]
 
 
+def test_a_flush_through_one_gateway_holds_at_another(make_cluster):
+    cluster = make_cluster(replicas=0)
+    operator, keys = cluster.add_gateway(), [cluster.key(shard) for shard in range(3)]
+    with cluster.add_gateway().connect() as client:
+        assert client.call("EVAL", ADD, 1, keys[0]) == client.call("EVALSHA", SHA, 1, keys[1]) == 1
+        assert client.call("SCRIPT", "EXISTS", SHA) == [1] and operator.call("SCRIPT", "FLUSH") == "OK"
+        for key in keys[::-1] * 2:
+            assert "NOSCRIPT" in charge(client, key)
+            assert "NOSCRIPT" in str(client.call("EVALSHA", SHA, 1, key))
+            assert "NOSCRIPT" in str(client.call("ONCE", f"{key}token", 9000, "EVALSHA", SHA, 1, key))
+        assert client.call("SCRIPT", "EXISTS", SHA) == [0]
+        assert [client.call("EVAL", ADD, 1, keys[0]), client.call("EVALSHA", SHA, 1, keys[2])] == [2, 1]
+
+
+def test_a_script_that_never_ran_is_unknown_as_at_a_node(make_cluster):
+    cluster, broken = make_cluster(shards=1, replicas=0), "return +"
+    script = [("MULTI",), ("EVAL", ADD, 1, "k"), ("DISCARD",), ("EVALSHA", SHA, 1, "k"), ("EVAL", broken, 0)]
+    script += [("EVALSHA", hashlib.sha1(broken.encode()).hexdigest(), 0)]
+    with cluster.add_gateway().connect() as client, cluster.primary().connect() as direct:
+        assert direct.pipeline(script) == client.pipeline(script)
+        both = [("MULTI",), ("EVAL", ADD, 1, "k"), ("EVALSHA", SHA, 1, "k"), ("EXEC",)]
+        assert client.pipeline(both)[-1] == [1, 2]
+
+
+def test_a_user_who_loses_eval_is_never_told_that_its_evalsha_is_forbidden(make_cluster):
+    cluster = make_cluster(replicas=0)
+    for node in cluster.nodes:
+        assert node.call("ACL", "SETUSER", "trips", "on", ">t", "~*", "+@all") == "OK"
+    with cluster.add_gateway().connect() as client:
+        assert client.call("AUTH", "trips", "t") == "OK" and client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        assert cluster.primary(1).call("SCRIPT", "LOAD", ADD) == SHA
+        for node in cluster.nodes:
+            assert node.call("ACL", "SETUSER", "trips", "-eval") == "OK"
+        assert client.call("EVALSHA", SHA, 1, cluster.key(1)) == 1
+        assert client.call("EVALSHA", SHA, 1, cluster.key(2)).code == "NOSCRIPT"
+
+
 def test_a_pipelined_evalsha_does_not_depend_on_its_eval(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     with cluster.add_gateway().connect() as client:

@@ -108,7 +108,7 @@ def test_a_client_keeps_all_that_it_has_set_up_though_the_old_gateway_is_stopped
 
 
 def test_clients_that_cannot_move_yet_are_served_by_the_old_gateway(cluster):
-    old, channel = cluster.add_gateway(), cluster.key(0, "news")
+    old, channel = cluster.add_gateway(), "news"
     with old.connect() as popper, old.connect() as watcher, old.connect() as subscriber:
         popper.send(("BLPOP", cluster.key(0), 0), ("PING",))
         wait_until(lambda: cluster.primary().info()["blocked_clients"] == "1", "the pop to block")

@@ -36,6 +36,7 @@ Command& Call::blank() const {
   request.publishes = publishes;
   request.runs_others = command.has(commands::kRunsOthers);
   request.may_only_read = request.has_once = command.keys.inner_at != 0;
+  request.flushes = command.has(commands::kFlushes);
   request.only_if_repeat = only_if_repeat;
   request.tracked = client.tracking && Caches::covers(*this);
   request.kind = command.has(commands::kWrite) || publishes ? kWrite
@@ -72,9 +73,9 @@ void Call::submit(Command& request) const {
     Requests::holding(request).trouble.unless_repeat =
         std::make_unique<resp::Refusal>(as_worded(resp::reason_of(unless_repeat), unless_repeat));
   }
-  if (client.no_room) [[unlikely]] {
-    client.no_room->judge(Requests::holding(request), client.position);
-    if (client.no_room->ends_by(client.position)) client.no_room.reset();
+  if (client.refusals) [[unlikely]] {
+    client.refusals->judge(Requests::holding(request), client.position);
+    if (client.refusals->ends_by(client.position)) client.refusals.reset();
   }
   if (!request.blocks()) request.began_at = now;
   if (!is_brief(request)) {
@@ -180,7 +181,7 @@ Reach reach_of(const commands::Table& table, const Command& request) {
     args.push_back(token.text);
   const commands::Command* const command = args.empty() ? nullptr : table.find(args);
   if (command == nullptr || request.blocks() || !command->accepts(args.size()) ||
-      command->has(commands::kRunsOthers | commands::kReadsOtherKeys))
+      command->has(commands::kRunsOthers | commands::kReadsOtherKeys | commands::kFlushes))
     return {};
   Reach reach{.any_key = false, .adds_nothing = command->only_reads_or_deletes()};
   table.for_each_key(*command, args, [&](std::string_view key) { reach.keys.push_back(key); });

@@ -83,9 +83,10 @@ void Client::on_write_failed(Ticket ticket, bool in_doubt) {
   untold_failure = std::max(untold_failure.value_or(0), ticket);
 }
 
-void Client::on_no_room(const Request& write, std::string_view reply) {
-  if (!no_room) no_room = std::make_unique<NoRoom>(clients.parts().table);
-  no_room->add(write, reply, position, socket != nullptr ? socket->arrived() : position);
+void Client::on_refusal(const Request& refused, std::string_view error) {
+  if (refused.command().slot == kNoSlot && !refused.command().spans_slots()) return;
+  if (!refusals) refusals = std::make_unique<Refusals>(clients.parts().table);
+  refusals->add(refused, error, position, socket != nullptr ? socket->arrived() : position);
 }
 
 bool Client::consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) {

@@ -11,7 +11,7 @@
 
 #include "base/prefetch.h"
 #include "commands/tracking.h"
-#include "gateway/clients/no_room.h"
+#include "gateway/clients/refusals.h"
 #include "gateway/clients/reply_queue.h"
 #include "gateway/clients/script_text.h"
 #include "gateway/clients/subscriber.h"
@@ -102,6 +102,11 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     Instant deadline;
     std::optional<std::vector<std::string>> parts;  // Of the latest round of questions.
   };
+  // What the shards have said about the script of the request at this position.
+  struct ScriptCheck {
+    std::uint64_t position = UINT64_MAX;
+    bool exists = false;
+  };
   // A SUBSCRIBE that the nodes have yet to confirm.
   struct Subscribing {
     Ticket ticket;
@@ -139,7 +144,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     return socket == nullptr || socket->peer_end() >= os::PeerEnd::kPerhapsGone;
   }
   void on_write_failed(Ticket ticket, bool in_doubt) override;
-  void on_no_room(const Request& write, std::string_view reply) override;
+  void on_refusal(const Request& refused, std::string_view error) override;
   void drop_cache() override;
   void on_tracked_read_failed(const Command& read) override;
   bool consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) override;
@@ -154,7 +159,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   ReplyQueue replies;
   resp::RequestParser parser;
   std::unique_ptr<Claim> claim;
-  std::unique_ptr<NoRoom> no_room;  // Null unless an OOM may bear on requests that are still to be read.
+  std::unique_ptr<Refusals> refusals;  // Null unless one may bear on requests that are still to be read.
   Wait wait = Wait::kNone;
   bool listed = false;       // For a look in the next turn.
   bool closing = false;      // It is closed once it has its replies.
@@ -196,6 +201,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<FanOut> fan_out;
   std::unique_ptr<Confirming> confirming;
   std::unique_ptr<Transaction> transaction;
+  ScriptCheck script_check;
   std::unique_ptr<Watches> watches;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;

@@ -30,7 +30,9 @@ bool await_delivery(Call& call, Command::Route route) {
   std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
     published.erase(shard);
-    requests.emplace_back(&call.aside(shard, {"GATEWAY", "DELIVERED", "0"}))->polls = true;
+    Command& poll = *requests.emplace_back(&call.aside(shard, {"GATEWAY", "DELIVERED", "0"}));
+    poll.polls = true;
+    poll.hasty_wait = kLongestQueue;  // To give up can cost subscribers their connections.
   }
   call.send_all(requests, [](std::span<const std::string> /*parts*/, resp::Writer& /*reply*/) {});
   call.run_alone();
@@ -55,6 +57,11 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
       client.unaware_of_doubt
           ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
           : text_of(resp::Reason::kBehindRefusedWrite);
+  if (command.has(commands::kRunsOthers)) {
+    if (!client.refusals) client.refusals = std::make_unique<Refusals>(parts.table);
+    client.refusals->add(slot, "TRYAGAIN An earlier request of this connection was refused", client.position,
+                         client.unaware_until);
+  }
   has_once() ? void(unless_repeat = error) : fail(error);
   return has_once();
 }
@@ -77,6 +84,8 @@ void publish(Call& call) {
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return call.send(message);
   Command& count = call.aside(hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
+  // From the third level on, the message's own reply waits for that hub too.
+  if (call.parts.dialler.level >= kThirdProtocolLevel) count.hasty_wait = kLongestDelivery;
   call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
     parts[0].starts_with(':') && parts[1].starts_with(':')
         ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))

@@ -28,6 +28,11 @@ class ScriptCache {
       missed.clear();
     }
 
+    void note_stored(ShardIndex shard) {
+      ran_on.insert(shard);
+      missed.erase(shard);
+    }
+
     std::shared_ptr<const std::string> body;  // Requests under way share it.
     std::string_view sha;
     Publishes publishes = Publishes::kNo;

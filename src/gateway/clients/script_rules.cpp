@@ -12,6 +12,7 @@ namespace {
 using PartReplies = std::span<const std::string>;
 
 constexpr std::size_t kShaSize = 40;
+constexpr Duration kLongestScriptCheck = 2s;
 
 // The script that a call runs, also from inside ONCE.
 struct ScriptCall {
@@ -22,7 +23,42 @@ struct ScriptCall {
   std::string_view eval_name;             // What takes the place of EVALSHA or EVALSHA_RO.
 };
 
-// A transaction takes no chance, since its script's reply cannot be acted on.
+// The gateway's copy may have outlived a flush through another gateway, or come with an EVAL that never ran.
+// So it is used only while a shard has the script, or cannot say. It returns false if the call is put off.
+bool still_exists(Call& call, const ScriptCache::Use& use) {
+  Client& client = call.client;
+  if (client.script_check.position == client.position) return client.script_check.exists;
+  if (!call.await_quiet()) return false;
+  const ShardMap& map = call.parts.map;
+  std::vector<ShardIndex> shards = map.active();
+  std::erase_if(shards, [&](ShardIndex shard) { return map[shard].state != Shard::State::kServing; });
+  const auto witness =
+      std::ranges::find_if(shards, [&](ShardIndex shard) { return use.ran_on.contains(shard); });
+  if (shards.empty() || call.shard() == kNoShard) return true;
+  const bool can_tell = witness != shards.end() || shards.size() == map.active().size();
+  if (witness != shards.end()) shards = {*witness, call.shard()};
+  std::vector<Command*> requests;
+  for (const ShardIndex shard : shards)
+    requests.emplace_back(&call.aside(shard, {"SCRIPT", "EXISTS", use.sha}))->hasty_wait =
+        kLongestScriptCheck;
+  call.send_all(requests,
+                [&client, &cache = call.parts.scripts, login = client.login, sha = std::string(use.sha),
+                 shards, can_tell](PartReplies parts, resp::Writer& /*reply*/) {
+                  ScriptCache::Use* const use = cache.find(login->user, sha);
+                  client.script_check = {client.position, !can_tell};
+                  for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i) {
+                    const bool lacks_it = parts[i] == "*1\r\n:0\r\n";
+                    client.script_check.exists |= !lacks_it;
+                    if (lacks_it) use->ran_on.erase(shards[i]);
+                    if (parts[i] == "*1\r\n:1\r\n") use->note_stored(shards[i]);
+                  }
+                });
+  call.run_alone();
+  call.put_off = true;
+  return false;
+}
+
+// It may put the call off.
 ScriptCall find_script(Call& call) {
   const std::size_t at = call.command.keys.inner_at;
   const Args inner = call.args.subspan(at);
@@ -39,8 +75,13 @@ ScriptCall find_script(Call& call) {
   if (use == nullptr) return script;
   if (!script.by_hash) cache.note_evaluated(*use);
   script.eval_name = command->has(commands::kWrite) ? "EVAL" : "EVAL_RO";
-  const bool sure = !call.client.transaction && call.slot != kNoSlot && use->ran_on.contains(call.shard());
+  // A transaction's shard is not known from a script with no key.
+  const Client::Transaction* const transaction = call.client.transaction.get();
+  const bool is_queued = transaction != nullptr && transaction->evaluated.contains(std::string(use->sha));
+  const bool sure =
+      !is_queued && (transaction == nullptr || call.slot != kNoSlot) && use->ran_on.contains(call.shard());
   if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
+  if (!is_queued && !still_exists(call, *use)) return script;
   script.as_eval.assign(call.args.begin(), call.args.end());
   script.as_eval[at] = script.eval_name;
   script.as_eval[at + 1] = *use->body;
@@ -63,6 +104,7 @@ void run_script(Call& call) {
   // With no key to order it by, it keeps its place among all of the client's commands.
   if (call.slot == kNoSlot && !call.await_quiet()) return;
   const ScriptCall script = find_script(call);
+  if (call.put_off) return;
   const Publishes messages = publishes(call, script);
   if (!call.may_publish(messages)) return;
   if (call.slot == kNoSlot) call.run_alone();
@@ -77,22 +119,23 @@ void run_script(Call& call) {
   }
   if (script.by_hash && script.as_eval.empty() && script.use->evaluated && !QUORATE_BROKEN("script_body"))
     request.script = {script.use->body, script.eval_name, call.command.keys.inner_at, call.shard()};
-  call.send_all(std::array{&request},
-                [&cache = call.parts.scripts, &map = call.parts.map, version = call.parts.map.version(),
-                 login = call.client.login, sha = std::string(script.use->sha), shard = call.shard(),
-                 once = call.command.keys.inner_at != 0](PartReplies parts, resp::Writer& reply) {
-                  reply.raw(parts.front());
-                  ScriptCache::Use* const use = cache.find(login->user, sha);
-                  if (use == nullptr) return;
-                  const bool failed = parts.front().starts_with('-');
-                  // A ONCE that is a repeat runs nothing, and under a newer map the script may have run at
-                  // another shard.
-                  const bool ran = !failed && !once && map.version() == version;
-                  if (failed) use->ran_on.erase(shard);
-                  if (ran) use->ran_on.insert(shard);
-                  if (ran) use->missed.erase(shard);
-                  if (failed && resp::eval_denied(parts.front())) use->stop_rewriting();
-                });
+  call.send_all(std::array{&request}, [&cache = call.parts.scripts, &map = call.parts.map,
+                                       version = call.parts.map.version(), login = call.client.login,
+                                       sha = std::string(script.use->sha), shard = call.shard(),
+                                       once = call.command.keys.inner_at != 0,
+                                       by_hash = script.by_hash](PartReplies parts, resp::Writer& reply) {
+    const bool failed = parts.front().starts_with('-');
+    const bool eval_denied = failed && resp::eval_denied(parts.front());
+    eval_denied&& by_hash ? reply.error(text_of(resp::Reason::kNoScript)) : reply.raw(parts.front());
+    ScriptCache::Use* const use = cache.find(login->user, sha);
+    if (use == nullptr) return;
+    // A ONCE that is a repeat runs nothing, and under a newer map the script may have run at
+    // another shard.
+    const bool ran = !failed && !once && map.version() == version;
+    if (is_error_of_kind(parts.front(), resp::Reason::kNoScript)) use->ran_on.erase(shard);
+    if (ran) use->note_stored(shard);
+    if (eval_denied) use->stop_rewriting();
+  });
 }
 
 bool is_down(const std::string& part) {
@@ -122,7 +165,7 @@ void load(Call& call) {
   });
 }
 
-// For a shard that is down, it counts the scripts that the gateway has loaded there or would bring there.
+// For a shard that is down or lacks a script, it counts those that the gateway would bring there.
 void exists(Call& call) {
   send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
     const std::vector<std::string> answers = from_live_shards(parts);
@@ -131,16 +174,21 @@ void exists(Call& call) {
     for (const std::string_view sha : call.args.subspan(2))
       everywhere.push_back(answers.size() == parts.size() ||
                            call.parts.scripts.find(call.client.login->user, sha) != nullptr);
+    std::vector<bool> somewhere(everywhere.size());
     for (std::string_view answer : answers) {
       resp::Token token;
       resp::read_token(answer, token);
-      for (auto&& each : everywhere) {
+      for (std::size_t i = 0; i < everywhere.size(); ++i) {
         resp::read_token(answer, token);
-        each = each && token.integer != 0;
+        everywhere[i] = everywhere[i] && token.integer != 0;
+        somewhere[i] = somewhere[i] || token.integer != 0;
       }
     }
     reply.array(everywhere.size());
-    for (const bool each : everywhere) reply.integer(each ? 1 : 0);
+    for (std::size_t i = 0; i < everywhere.size(); ++i) {
+      const ScriptCache::Use* const use = call.parts.scripts.find(call.client.login->user, call[2 + i]);
+      reply.integer(everywhere[i] || (somewhere[i] && use != nullptr && use->evaluated) ? 1 : 0);
+    }
   });
 }
 
@@ -180,6 +228,7 @@ Rules script_rules() { return kScriptRules; }
 void append_to_transaction(Call& call) {
   Client::Transaction& transaction = *call.client.transaction;
   const ScriptCall script = find_script(call);
+  if (call.put_off) return;
   resp::append_request(transaction.commands, script.as_eval.empty() ? call.args : Args(script.as_eval));
   transaction.publishes = std::max(transaction.publishes, publishes(call, script));
   if (script.use != nullptr && (!script.by_hash || !script.as_eval.empty()))

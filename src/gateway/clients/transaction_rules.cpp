@@ -179,6 +179,7 @@ void enqueue(Call& call) {
   transaction.surely_writes |= call.command.has(commands::kWrite) && call.command.keys.inner_at == 0;
   transaction.has_once |= call.command.keys.inner_at != 0;
   append_to_transaction(call);
+  if (call.put_off) return;
   ++transaction.count;
   call.reply.simple("QUEUED");
 }

@@ -212,7 +212,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
   const Slot slot = request.command().slot;
   if (resp::found_no_room(reply)) [[unlikely]] {
     request.origin->on_write_failed(request.command().ticket, false);
-    request.origin->on_no_room(request, reply);
+    request.origin->on_refusal(request, resp::root_error(error_text(reply)));
   }
   WrittenShards& written = request.origin->written_shards;
   written.add(map_, send.shard, send.era, send.epoch, send.replaced);

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "gateway/core/shard_map.h"
+#include "gateway/forwarding/timing.h"
 #include "sessions/tag.h"
 
 namespace quorate::gateway {
@@ -48,7 +49,8 @@ struct CommandTraits {
   };
 
   std::uint64_t ticket = 0;
-  Instant began_at = kNever;  // For the slow log, which leaves out those with none.
+  Instant began_at = kNever;              // For the slow log, which leaves out those with none.
+  Duration hasty_wait = kUsualHastyWait;  // How long it is worth, if it is hasty.
   std::uint32_t part = 0;
   Kind kind = Kind::kRead;
   Carrier carrier = Carrier::kShared;
@@ -61,6 +63,7 @@ struct CommandTraits {
   bool publishes = false;
   bool runs_others = false;    // It is a script or a transaction, whose size says nothing of its work.
   bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
+  bool flushes = false;
   bool has_once = false;
   bool tracked = false;         // Its client may cache the reply.
   bool only_if_repeat = false;  // It is shed, unless its shard finds that its ONCE has run.
@@ -84,6 +87,8 @@ struct Command : CommandTraits {
 
   // Whether it takes effect in order with its client's other commands for the slot.
   bool is_ordered() const { return pinned_shard == kNoShard; }
+  // It names no key, and may change any.
+  bool spans_slots() const { return slot == kNoSlot && kind == Kind::kWrite && (runs_others || flushes); }
   bool blocks() const { return carrier == Carrier::kBlocking; }
   bool has_expired(Instant now) const { return timeout.is_firm && now >= timeout.at; }
   // Whether GATEWAY PLACE goes first.

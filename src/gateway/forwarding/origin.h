@@ -46,8 +46,9 @@ class Origin {
   virtual bool may_have_left() const { return false; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
-  // That write has got OOM. This may give a last word to the requests behind it.
-  virtual void on_no_room(const Request& /*write*/, std::string_view /*reply*/) {}
+  // A request has met an error after which its client may send it again. This may give a last word to the
+  // requests behind it.
+  virtual void on_refusal(const Request& /*refused*/, std::string_view /*error*/) {}
   // A tracked read has run without being tracked, or has failed. on_answer() may follow.
   virtual void drop_cache() {}
   virtual void on_tracked_read_failed(const Command& /*read*/) {}

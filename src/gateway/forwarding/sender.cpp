@@ -24,7 +24,7 @@ bool ends_nodes(const Request& request) {
 bool is_backlogged(const DataLink& link, const Request& request, Instant now) {
   if (link.in_flight.empty()) return false;
   const Duration behind = now - link.in_flight.front()->last_send.at;
-  if (request.command().hasty) return behind > hasty_wait(request.command().polls);
+  if (request.command().hasty) return behind > request.command().hasty_wait;
   return behind > kLongestQueue && link.is_served(now) && !request.last_send.happened;
 }
 
@@ -280,7 +280,7 @@ Situation Sender::situation_of(const Request& request, Obstacle obstacle) const 
   return {.obstacle = obstacle,
           .troubled_since = request.trouble.since,
           .patient_until = origin.ending.patient_until,
-          .hasty_wait = command.hasty ? std::optional(hasty_wait(command.polls)) : std::nullopt,
+          .hasty_wait = command.hasty ? std::optional(command.hasty_wait) : std::nullopt,
           .in_doubt = request.in_doubt(),
           .shard_is_gone = request.trouble.failures > kTriesAtRetiredShard && command.slot == kNoSlot &&
                            !std::ranges::binary_search(map_.active(), shard_for(request)),
@@ -343,6 +343,11 @@ void Sender::give_up(Request& request, Instant now) {
       shard != kNoShard && resp::is_kind_of(error.reason, resp::Reason::kTryAgain) &&
       map_[shard].state == Shard::State::kDown)
     error = try_again(map_[shard].why);
+  // Its node counts what is shed, and Turns refuses the input behind it.
+  const bool shed = request.trouble.hopeless && error.reason == resp::Reason::kOverloaded;
+  // If each refusal prolonged the one that caused it, a client that never pauses would be refused for good.
+  const bool is_held_back = request.trouble.last_word || request.trouble.unless_repeat;
+  if (resp::worth_retrying(error.reason) && !shed && !is_held_back) origin.on_refusal(request, error.text);
   if (request.in_doubt() && !origin.is_internal) {
     QUORATE_PROBE("a gateway answers INDOUBT");
     origin.doubted = true;
@@ -358,8 +363,6 @@ void Sender::give_up(Request& request, Instant now) {
   if (request.writes() && (command.runs_others || !command.publishes))
     origin.on_write_failed(command.ticket, request.in_doubt());
   Stats& stats = parts_.dialler.stats;
-  const bool shed =
-      request.trouble.hopeless && error.reason == resp::Reason::kOverloaded;  // Its node counts it.
   if (!origin.is_internal && !command.hasty && !command.timeout.is_firm && !shed)
     ++(now >= origin.ending.patient_until ? stats.abandoned
        : request.in_doubt()               ? stats.in_doubt

@@ -17,7 +17,7 @@ void Silences::tend(Instant now) {
 
 void Silences::check(DataLink& link, Instant now) {
   const Request& first = *link.in_flight.front();
-  if (now > first.last_send.at + kLongestHastyWait) answer_hasty_requests(link, now);
+  if (now > first.last_send.at + kUsualHastyWait) answer_hasty_requests(link, now);
   const bool blocking = first.command().blocks() && !link.shared && !first.sent()->is_last_look;
   // A node that takes a long request's bytes, or says that it is working through its clients, is not silent.
   const std::size_t unsent = link.unsent_bytes();
@@ -58,7 +58,7 @@ void Silences::answer_hasty_requests(const DataLink& link, Instant now) {
   for (Request* const request : link.in_flight) {
     const Command& command = request->command();
     if (!command.hasty || request->origin == &nobody_ ||
-        now <= link.in_flight.front()->last_send.at + hasty_wait(command.polls))
+        now <= link.in_flight.front()->last_send.at + command.hasty_wait)
       continue;
     Origin& origin = *std::exchange(request->origin, &nobody_);
     origin.remove_request(command);

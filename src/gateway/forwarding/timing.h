@@ -20,9 +20,6 @@ inline constexpr Duration kSuspiciousSilence = 200ms;
 inline constexpr Duration kSilenceOfSickShard = 1s;
 // While a busy node is this far behind a shared link, new requests stay in the gateway.
 inline constexpr Duration kLongestQueue = 1s;
-inline constexpr Duration kLongestHastyWait = 200ms;
-
-// To give up on a poll can cost subscribers their connections.
-constexpr Duration hasty_wait(bool polls) { return polls ? kLongestQueue : kLongestHastyWait; }
+inline constexpr Duration kUsualHastyWait = 200ms;  // None is shorter.
 
 }  // namespace quorate::gateway

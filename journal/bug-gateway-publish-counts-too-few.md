@@ -1,0 +1,9 @@
+# A gateway's `PUBLISH` gave too low a count while a hub was slow
+
+This was a known issue, which a test had met on a slow machine. A model tester found that the test had been given a tagged channel to avoid it.
+
+**Cause.** The gateway gave up on the hub's count after 200 ms, although the message's own reply waits for that hub for longer.
+
+**Fix.** It waits for the count for 6 s, as long as a node waits for a hub. That costs nothing, since the reply waited anyway. The count can still be low while the hub's shard changes its primary.
+
+**Tests.** `test_a_publish_counts_the_subscribers_of_a_slow_hub` fails on 0.3.0, and the test of a take-over has its plain channel again.
