@@ -1,5 +1,6 @@
 """A gateway's blocked consumer takes an element only while it is connected, and waiters keep their order."""
 
+import socket
 import time
 
 import pytest
@@ -44,6 +45,24 @@ def test_a_stalled_gateway_takes_nothing_for_a_consumer_that_has_closed(make_clu
     wait_until(lambda: gateway.metric("clients") <= 1, "the gateway to notice")
     assert gateway.call(*count) == 1
     assert "job" in str(gateway.call(*pop))
+
+
+@pytest.mark.parametrize("has_waited", [True, False])
+def test_nothing_is_taken_for_a_consumer_whose_proxy_passes_its_close_on_as_a_half_close(
+    make_cluster, has_waited
+):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node, pop = cluster.add_gateway(), cluster.primary(), ("BLPOP", "q", 0)
+    with block(gateway, node, pop) if has_waited else gateway.connect() as proxy:
+        assert gateway.call("LLEN", "q") == 0  # The gateway has then read that the node has the pop.
+        gateway.pause()
+        if not has_waited:
+            proxy.send(pop)
+            time.sleep(0.3)
+        proxy.socket.shutdown(socket.SHUT_WR)
+        assert node.call("RPUSH", "q", "job") == 1
+        gateway.resume()
+        assert proxy.socket.recv(1) == b"" and node.call("LLEN", "q") == 1
 
 
 def test_a_gateway_looks_at_the_socket_although_it_has_read_the_offer_first(make_cluster):

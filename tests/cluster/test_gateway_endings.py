@@ -83,9 +83,8 @@ def converse(server, node, seed):
     """Returns the replies to the conversation that the seed stands for, and the data that it leaves."""
     rng, tag = random.Random(seed), f"{{{seed}}}"
     reads_on, blocks, at_once, stalls = (rng.random() < chance for chance in (0.6, 0.7, 0.5, 0.3))
-    # A gateway pops nothing for a client that has gone, while a node may pop before it sees that.
-    with_pops = reads_on or not at_once
-    first = steps(rng, tag, with_pops)
+    # A gateway that has stalled pops nothing for a client that has closed its end, while a node may.
+    first = steps(rng, tag, with_pops=not at_once)
     rest = [rng.choice(waits(tag)), ("LPOP", f"{tag}jobs"), *steps(rng, tag, True)] if blocks else []
     set_up(node, tag)
     with talker(server) as client:

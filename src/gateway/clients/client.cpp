@@ -27,7 +27,8 @@ void Client::on_end_of_input() {
   constexpr Duration kRightBehind = 100ms;
   const Instant now = clients.parts().dialler.host.now();
   input_ended = true;
-  hung_up = (requests() > 0 || socket->backlog_bytes() > 0) && may_have_left();
+  hung_up =
+      (requests() > 0 || socket->backlog_bytes() > 0) && socket->peer_end() >= os::PeerEnd::kPerhapsGone;
   if (hung_up) {
     if (now > active_at + kRightBehind) clients.parts().forwarder.hurry(*this);
     clients.turns().note_hang_up(*this, socket->backlog_bytes(), now);
@@ -35,6 +36,15 @@ void Client::on_end_of_input() {
   clients.look_again(*this);
   // Its wait must end at once, or the node would hand the next element to a client that has gone.
   clients.parts().forwarder.unblock(*this);
+}
+
+// A proxy passes its client's close on as a half-close, and goes on reading. So only a pop that has just come
+// may run after one.
+bool Client::awaits_element(bool has_waited) const {
+  if (socket == nullptr) return false;
+  const os::PeerEnd end = socket->peer_end();
+  return end == os::PeerEnd::kOpen ||
+         (end == os::PeerEnd::kOnlyReads && !has_waited && socket->idle_time() < kPatienceAfterEndOfInput);
 }
 
 // The first reply to a client that has closed brings a reset, while the rest of its batch may still wait.

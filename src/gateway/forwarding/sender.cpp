@@ -125,7 +125,7 @@ void Sender::count_death(Request& request) const {
     // A gateway that was stalled may read a command, or a node's answer, before it reads of its client's end
     // (N11).
     if (request.writes() && (origin.ending.unblocked || !QUORATE_BROKEN("N11_poll")) &&
-        origin.may_have_left())
+        !origin.awaits_element(request.place != 0))
       origin.ending.wait_ended = true;
     if (origin.ending.wait_ended) return true;
   }
