@@ -141,8 +141,11 @@ bool Hub::admit(const Offered& offered, bool overdue) {
 }
 
 void Hub::append(std::string_view post, Instant made_at) {
+  const std::size_t origins = log_.origins();
   parts_.host.write(slot_of_hub(lane_), change::Append{epoch_, post});
   made_at_.push_back(made_at);
+  // A forgotten origin's message may come again, so nobody who has heard it may stay (P4).
+  if (log_.origins() < origins) append(encoded(Post{.kind = Post::Kind::kLoss}), made_at);
 }
 
 void Hub::commit(Instant now) {

@@ -66,6 +66,7 @@ class LaneLog {
   std::size_t bytes() const { return bytes_; }
   // The number of the origin's last message, or 0. Only the origins that were last heard of are remembered.
   std::uint64_t latest_of(std::uint64_t origin) const;
+  std::size_t origins() const { return origins_.size(); }
 
  private:
   friend class Ledger;

@@ -77,6 +77,7 @@ void Listener::take(const frame::Heartbeat& heartbeat, Instant now) {
   if (!hear(now)) return;
   detector_->advance(heartbeat.place);
   answered_ = std::max(answered_, heartbeat.answers);
+  while (!unanswered_.empty() && unanswered_.front().first <= answered_) unanswered_.pop_front();
 }
 
 // False for a frame of an earlier attempt.
@@ -118,7 +119,18 @@ void Listener::close_subscribers() {
 
 frame::Ask Listener::ask(Instant now) {
   ask_at_ = now + kAskEvery;
-  return {asked_ = ++serials_, leads_};
+  asked_ = ++serials_;
+  if (unanswered_.empty() || now >= unanswered_.back().second + kAskEvery)
+    unanswered_.emplace_back(asked_, now);
+  return {asked_, leads_};
+}
+
+// A frame may have been long on its way, as across a cut. So it shows that the hub is at work only for a
+// moment, unless the hub's answers keep up too.
+Instant Listener::deaf_at() const {
+  const Instant asked_at =
+      unanswered_.empty() ? stale_since_ : std::min(unanswered_.front().second, stale_since_);
+  return std::max(asked_at + kLongestSilence, stale_since_ + kPatience);
 }
 
 void Listener::listen(Instant now) {
@@ -135,6 +147,7 @@ Instant Listener::tick(Instant now) {
     if (std::exchange(state_, State::kApart) != State::kApart) wires_.send_to_hub(lane_, frame::Leave{});
     if (!waiting_.empty()) stop_waiting();
     detector_.reset();
+    unanswered_.clear();
     return silent_since_ = stale_since_ = kNever;
   }
   if (state_ == State::kApart && wires_.has_hub(lane_) && now >= backoff_.due()) listen(now);
@@ -146,13 +159,15 @@ Instant Listener::tick(Instant now) {
   silent_since_ = std::min(silent_since_, now);
   if (!waiting_.empty() && (hub_down_ || now >= silent_since_ + kPatience)) stop_waiting();
   if (!waiting_.empty()) due = std::min(due, silent_since_ + kPatience);
+  if (hub_down_) unanswered_.clear();
   stale_since_ = hub_down_ ? now : std::min(stale_since_, now);
-  if (now >= stale_since_ + kLongestSilence && !QUORATE_BROKEN("P2_silence")) {
+  if (now >= deaf_at() && !QUORATE_BROKEN("P2_silence")) {
     QUORATE_PROBE("hub_silent_too_long");
     stale_since_ = now;
+    unanswered_.clear();
     close_subscribers();
   }
-  return std::min(due, stale_since_ + kLongestSilence);
+  return std::min(due, deaf_at());
 }
 
 }  // namespace quorate::messaging

@@ -58,6 +58,7 @@ class Listener {
   void listen(Instant now);
   frame::Ask ask(Instant now);
   bool hear(Instant now);
+  Instant deaf_at() const;
   void note(const frame::Noted& noted);
   void stop_waiting();
   void close_subscribers();
@@ -84,6 +85,8 @@ class Listener {
   Instant silent_since_ = kNever;  // The hub owes an answer, and has sent nothing.
   // The same, but only what follows a round counts, since a hub that has been deposed still notes wants.
   Instant stale_since_ = kNever;
+  // When its unanswered questions were put, oldest first. Some later ones may be left out.
+  std::deque<std::pair<Serial, Instant>> unanswered_;
 };
 
 }  // namespace quorate::messaging

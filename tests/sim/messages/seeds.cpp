@@ -11,6 +11,9 @@ TEST(Messages, KeepEveryRule) { expect_every_rule_kept(run_trial, 300); }
 // A connection outlasts a tenure of its node, and a move then parts its messages of the two tenures.
 TEST(Messages, KeepOrderAcrossTenures) { EXPECT_FALSE(run_trial(4630).violation); }
 
+// A paused hub's last frames cross a cut three seconds late, and must not pass for fresh signs of life.
+TEST(Messages, CloseDeafSubscribersDespiteLateFrames) { EXPECT_FALSE(run_trial(1000413).violation); }
+
 TEST(Messages, ReplayExactly) { expect_exact_replay(run_trial); }
 
 class MessageRule : public ::testing::TestWithParam<std::string> {};
