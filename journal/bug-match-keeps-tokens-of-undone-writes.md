@@ -14,6 +14,6 @@
 
 A token that was deleted, as by a flush, still comes back only if it matches.
 
-**Cost.** The restore walks every key of each slot that it changes. A repeated script gets the error even if it touched no restored key. A node of 0.3.0 answers such a token with `WRONGTYPE`.
+**Cost.** The restore walks every key of each slot that it changes. A repeated script gets the error even if it touched no restored key. A node of 0.3.0 answers such a token with `WRONGTYPE`. Another tester showed that a primary of 0.3.0 still leaves false tokens, so the tool now needs `--force` there.
 
 **Tests.** `test_no_repeat_reports_a_write_that_the_restore_has_undone`.

@@ -269,7 +269,9 @@ def test_a_half_upgraded_cluster_is_restored_whole_or_not_at_all(cluster, folder
         install(cluster, node, NEW)
     cluster.program = NEW
     cluster.run("backup", cluster.address, backup)
-    for options, possible in ([], True), (["--match", "*"], min(levels(cluster)) >= 3):
+    plan = cluster.run("restore", cluster.address, backup, "--match", "*", "--replace", "--plan", check=False)
+    assert plan.returncode == (1 if min(levels(cluster)) < 4 else 0)
+    for options, possible in ([], True), (["--match", "*", "--force"], min(levels(cluster)) >= 3):
         assert [cluster.call("SET", key, "later") for key in keys] == ["OK"] * 3
         cluster.run("restore", cluster.address, backup, "--replace", "--yes", *options, check=possible)
         assert [cluster.call("GET", key) for key in keys] == ["saved" if possible else "later"] * 3

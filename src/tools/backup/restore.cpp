@@ -108,6 +108,11 @@ void Restore::check() {
     check(target);
     const std::string run = Importer(*target.primary, job_.access).probe();
     if (target.run.empty()) target.run = run;
+    if (!run.empty() || !contents_.pattern() || contents_.forced()) return;
+    throw std::runtime_error(target.primary->address().text() +
+                             " runs release 0.3.0, where a repeat under ONCE may report a write that --match "
+                             "has undone. Nothing was "
+                             "changed. Upgrade every node first, or give --force");
   });
   if (!status.at("reshard").is_null() && !waits_for_restores(status))
     throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");
