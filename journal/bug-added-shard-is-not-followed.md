@@ -6,8 +6,8 @@
 
 **Fix.** Each frame of a move says whether its source is followed.
 
-By reading, one case remains. A shard stores that it is followed only with a write. So it forgets if it has had no write since the reader first came, and then changes its primary while the reader is away. The gap is reported.
+A shard also stored that it was followed only with a write, so an idle one forgot at a restart. It now writes one time mark when a reader first comes.
 
 **Cost.** One more field in a move's frame, which 0.3.0 skips.
 
-**Tests.** `test_a_shard_that_was_added_while_the_backup_was_away_keeps_its_log_for_it`.
+**Tests.** `test_a_shard_that_is_first_written_while_the_backup_is_away_keeps_its_log`.

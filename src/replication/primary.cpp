@@ -139,6 +139,13 @@ void Primary::note_reader(Instant now) {
   rounds_.set_followed(true);
 }
 
+// A write's time mark would tell the other copies and the log, but a shard may have no write for long.
+void Primary::mark_as_followed(Instant now) {
+  if (!rounds_.followed() || context_.copy.stream().marks.followed() || context_.time == 0) return;
+  if (admits(true, now) == Gate::kOpen && shortage_ == Shortage::kNone)
+    rounds_.mark(feed::TimeMark{context_.time, true});
+}
+
 // Returns the oldest part of the stream to keep in memory for feeds. One that is further behind reads the
 // log.
 Offset Primary::tend_feeds(Instant now) {
@@ -222,6 +229,7 @@ void Primary::release(Instant now) {
 Instant Primary::turn(Instant now) {
   release(now);
   Instant next = move_slots(now);
+  mark_as_followed(now);
   if (rounds_.seal(now)) {
     followers_.round_sealed(now);
     // With no follower to wait for, nothing else would bring the turn that confirms it.

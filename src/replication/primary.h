@@ -68,6 +68,7 @@ class Primary {
   Instant hold_writes(Instant now);
   void trim(Instant now);
   void note_reader(Instant now);
+  void mark_as_followed(Instant now);
   Offset tend_feeds(Instant now);
   feed::Watermark watermark(Round first) const;
 

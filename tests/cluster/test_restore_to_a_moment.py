@@ -6,6 +6,7 @@ import re
 import shutil
 from types import SimpleNamespace
 
+import pytest
 from harness import quorate, wait_until
 from moments import Following, History, next_moment, parsed, restore, shown, spans_in
 from test_clocks import Clocks
@@ -311,21 +312,27 @@ def test_a_shard_that_restarts_from_its_snapshot_still_keeps_its_log_for_the_bac
     assert cluster.call("GET", "trip") == "then"
 
 
-def test_a_shard_that_was_added_while_the_backup_was_away_keeps_its_log_for_it(make_cluster, folder):
+@pytest.mark.parametrize("shard", [0, 1], ids=["restarted", "added"])
+def test_a_shard_that_is_first_written_while_the_backup_is_away_keeps_its_log(make_cluster, folder, shard):
     cluster = make_cluster(shards=1, replicas=0, spares=1, backlog_memory="8mb", compact_after="1mb")
     with Following(cluster, folder / "backup") as backup:
         backup.wait_saved()
         assert backup.terminate() == 0
-        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
-        key, added = cluster.key(1), cluster.primary(1)
-        assert added.call("SET", key, "then") == "OK"
+        if shard == 0:
+            cluster.stop()
+            cluster.start()
+            cluster.wait_healthy()
+        else:
+            cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        key, node = cluster.key(shard), cluster.primary(shard)
+        wait_until(lambda: node.call("SET", key, "then"), "a write")
         moment = next_moment()
-        assert all(added.call("SET", key, random.randbytes(1 << 20)) for _ in range(24))
-        assert added.call("SET", key, "the last value")
+        assert all(node.call("SET", key, random.randbytes(1 << 20)) for _ in range(24))
+        assert node.call("SET", key, "the last value")
 
         def compacted():
-            added.call("BGSAVE")
-            return b"the last value" in (added.dir / "snapshot").read_bytes()
+            node.call("BGSAVE")
+            return b"the last value" in (node.dir / "snapshot").read_bytes()
 
         wait_until(compacted)
         backup.start()
