@@ -179,3 +179,11 @@ def test_a_publish_counts_the_subscribers_of_a_slow_hub(make_cluster):
         time.sleep(0.5)
         hub.resume()
         assert publisher.read() == 1
+
+
+def test_a_subscriber_to_notifications_counts_once(make_cluster):
+    gateway = make_cluster(replicas=0).add_gateway()
+    with gateway.connect() as subscriber:
+        for channel in "__keyevent@0__:expired", "__keyspace@0__:k":
+            assert subscriber.call("SUBSCRIBE", channel)[0] == "subscribe"
+            assert gateway.call("PUBSUB", "NUMSUB", channel) == [channel, 1]

@@ -72,3 +72,14 @@ def test_links_that_one_relay_has_no_room_for_go_through_another(make_cluster):
         wait_until(lambda: primary.info()["blocked_clients"] == "25", "every worker to wait", 50)
         assert primary.call("RPUSH", "q", *["job"] * 25) == 25
         assert all(worker.read() == ["q", "job"] for worker in workers)
+
+
+def test_new_links_take_a_detour_while_old_ones_still_work(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway = start_gateway(cluster)
+    with gateway.connect() as reader, gateway.connect() as worker:
+        assert reader.call("RPUSH", "q", "job") == worker.call("LLEN", "q") == 1
+        block(gateway, cluster.primary(), "tcp flags & (syn|ack) == syn")
+        worker.send(("BLPOP", "q", 0))
+        wait_until(lambda: reader.call("LLEN", "q") == 0, "the pop", 30)
+        assert worker.read() == ["q", "job"]

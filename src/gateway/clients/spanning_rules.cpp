@@ -116,14 +116,18 @@ void randomkey(Call& call) {
 
 // Gateways subscribe at primaries, so this counts the subscribers of all of them.
 void count_subscribers(Call& call) {
-  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
+  send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
     if (write_first_error(parts, false, reply)) return;
     const std::vector<std::string_view> first = elements_of(parts.front());
     std::vector<std::int64_t> counts(first.size());
     for (const std::string& part : parts) {
       const std::vector<std::string_view> elements = elements_of(part);
-      for (std::size_t i = 1; i < std::min(elements.size(), counts.size()); i += 2)
-        counts[i] += integer_of(elements[i]);
+      for (std::size_t i = 1; i < std::min(elements.size(), counts.size()); i += 2) {
+        // Whoever listens for notifications does so at every primary.
+        const std::int64_t count = integer_of(elements[i]);
+        counts[i] = is_of_events(ChannelKind::kPlain, call[2 + i / 2]) ? std::max(counts[i], count)
+                                                                       : counts[i] + count;
+      }
     }
     reply.array(first.size());
     for (std::size_t i = 0; i < first.size(); ++i)

@@ -53,6 +53,7 @@ void Detours::turn(Instant now) {
   if (now < next_turn_) return;
   next_turn_ = now + kSearchEvery;
   std::erase_if(dialler_.unreached_since, [&](const auto& entry) { return !directory_.lists(entry.first); });
+  std::erase_if(dialler_.undialled, [&](const Address& node) { return !directory_.lists(node); });
   for (const auto& [node, since] : dialler_.unreached_since) {
     if (now >= since + kSearchAfter && dialler_.level >= kThirdProtocolLevel && is_primary(node))
       searches_[node];
@@ -108,7 +109,10 @@ void Detours::take(const Address& node, const Address& first_hop, bool keeps_lin
   if (keeps_links) return;
   for (auto next = dialler_.open_links.begin(); next != dialler_.open_links.end();) {
     const auto [number, link] = *next;
-    const bool stays = dialler_.subscriber_links.contains(number) && may_relay(link->first_hop());
+    const bool works_directly =
+        link->first_hop() == node && link->ready() && dialler_.host.now() < link->heard_at() + kSearchAfter;
+    const bool stays =
+        works_directly || (dialler_.subscriber_links.contains(number) && may_relay(link->first_hop()));
     if (link->node() == node && link->first_hop() != first_hop && !stays)
       link->fail("it takes another path now");
     next = dialler_.open_links.upper_bound(number);

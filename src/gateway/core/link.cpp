@@ -158,7 +158,7 @@ bool Link::feel_while_idle(Instant now) {
 
 void Link::close() {
   if (socket_ == nullptr) return;
-  if (!ready() && is_unacknowledged()) dialler_.note_unreached(first_hop_);
+  if (!ready() && is_unacknowledged()) dialler_.note_failed_dial(first_hop_);
   socket_->drop();
   forget_socket();
 }
@@ -177,8 +177,10 @@ void Link::forget_socket() {
 
 std::size_t Link::on_input(std::string_view bytes) {
   heard_at_ = dialler_.host.now();
-  if (!dialler_.unreached_since.empty()) [[unlikely]]
-    dialler_.unreached_since.erase(first_hop_);
+  if (!dialler_.unreached_since.empty()) [[unlikely]] {
+    if (!ready()) dialler_.undialled.erase(first_hop_);
+    if (!dialler_.undialled.contains(first_hop_)) dialler_.unreached_since.erase(first_hop_);
+  }
   std::string_view left = bytes;
   while (!left.empty() && socket_ != nullptr) {
     std::string_view reply;
@@ -242,7 +244,7 @@ void Link::on_end_of_input() {
 }
 
 void Link::on_broken(std::string_view why) {
-  if (!ready()) dialler_.note_unreached(first_hop_);
+  if (!ready()) dialler_.note_failed_dial(first_hop_);
   note_hang_up();
   forget_socket();
   fail(why);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,12 @@ struct Dialler {
   static constexpr Duration kBusyFor = 3s;
   // A connection straight to the node has not got through. Any input on another one takes that back.
   void note_unreached(const Address& node) { unreached_since.try_emplace(node, host.now()); }
+  // The same for a new connection, which a firewall may stop alone. Only input on another new one takes it
+  // back.
+  void note_failed_dial(const Address& node) {
+    note_unreached(node);
+    undialled.insert(node);
+  }
   const Address& first_hop_to(const Address& node) const {
     const auto detour = detours.find(node);
     return detour != detours.end() ? detour->second : node;
@@ -90,6 +97,7 @@ struct Dialler {
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
   std::map<Address, Instant> unreached_since;
+  std::set<Address> undialled;              // Some of those.
   std::map<Address, Address> detours;       // The node that relays new links to each of these.
   std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
   // Until when subscribers are expected to be on their way to a crowded node.
