@@ -134,3 +134,17 @@ def test_a_user_whose_subscribers_have_every_link_gives_way_to_another_up_to_its
         assert [is_stopped(client, "PING") for client in crowd] == [True] * 3 + [False] * 45
         assert cluster.primary().call("PUBLISH", "trips", "fares") == 3
         assert [client.read()[-1] for client in trips] == ["fares"] * 3
+
+
+def test_clients_that_close_at_once_are_bounded_and_keep_no_live_one_out(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
+    gateway, lost, kept = cluster.add_gateway(hold_time=60, maxclients=40), cluster.key(0), cluster.key(1)
+    cluster.primary(0).kill()
+    for _ in range(60):
+        with gateway.connect() as client:
+            assert client.call("SET", kept, 1) == "OK"
+            client.send(("INCR", lost))
+    wait_until(lambda: gateway.metric("requests_abandoned_total") >= 50, "most to be dropped", 20)
+    assert gateway.metric("requests_waiting") <= 10 and gateway.metric("requests_failed_total") == 0
+    with contextlib.ExitStack() as stack:
+        assert all(stack.enter_context(gateway.connect()).call("GET", kept) == "1" for _ in range(38))

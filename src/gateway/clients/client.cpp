@@ -30,6 +30,7 @@ void Client::on_end_of_input() {
   hung_up =
       (requests() > 0 || socket->backlog_bytes() > 0) && socket->peer_end() >= os::PeerEnd::kPerhapsGone;
   if (hung_up) {
+    clients.keep_after_hang_up(*this);
     if (now > active_at + kRightBehind) clients.parts().forwarder.hurry(*this);
     clients.turns().note_hang_up(*this, socket->backlog_bytes(), now);
   }

@@ -52,6 +52,7 @@ class Clients {
   Subscriber::Eviction claim_link(const Client& client);  // As Subscriber::Owner has it.
   void shed(Client& client);
   void close(Client& client);
+  void keep_after_hang_up(Client& client);
   void note_subscriber(Client& client) { subscribers_.insert(client.id); }
 
   // For a Handover.
@@ -65,6 +66,7 @@ class Clients {
   void drain(Client& client);
   void admit_or_try(Client& client);
   void admit(Client& client);
+  void close_one_that_hung_up();
   void uncount(Client& client);
   void end_trial(Client& client);
   Instant end_long_trials(Instant now);
@@ -97,7 +99,8 @@ class Clients {
   std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.
   std::uint64_t last_id_ = 0;
   std::size_t open_ = 0;
-  std::vector<Client*> on_trial_;  // Oldest first.
+  std::vector<Client*> on_trial_;    // Oldest first.
+  std::set<std::uint64_t> hung_up_;  // They are open only for the requests that they have left.
   ConnectionQuota quota_;
   ConnectionQuota link_quota_;
   std::size_t memory_ = 0;

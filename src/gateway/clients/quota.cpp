@@ -6,10 +6,23 @@ namespace quorate::gateway {
 namespace {
 
 constexpr Duration kLongestTrial = 1s;
+constexpr std::size_t kMostHungUp = 4096;
 
 }  // namespace
 
+// A client with a short timeout cannot be told from one that closes right behind its requests. So only so
+// many stay, and none keeps a live client out.
+void Clients::keep_after_hang_up(Client& client) {
+  if (hung_up_.size() >= std::min(kMostHungUp, options_.max_clients / 4)) close_one_that_hung_up();
+  hung_up_.insert(client.id);
+}
+
+void Clients::close_one_that_hung_up() {
+  if (!hung_up_.empty()) close(*clients_.at(*hung_up_.begin()));
+}
+
 void Clients::admit_or_try(Client& client) {
+  if (!has_a_seat()) close_one_that_hung_up();
   if (has_a_seat()) return admit(client);
   if (on_trial_.size() == options_.max_on_trial) end_trial(*on_trial_.front());
   on_trial_.push_back(&client);
@@ -23,6 +36,7 @@ void Clients::admit(Client& client) {
 }
 
 void Clients::uncount(Client& client) {
+  hung_up_.erase(client.id);
   std::exchange(client.admitted, false) ? void(--open_) : void(std::erase(on_trial_, &client));
 }
 
