@@ -83,6 +83,8 @@ enum Flag : Flags {
   // It may use more memory, but runs at the limit, as in Redis. Far past the limit it is undone if it has
   // used more. A write that has neither this flag nor kGrows must add nothing.
   kMayGrow = 1ULL << 48,
+  // Clients send it to every primary, and nothing in the replies shows that they have left one out.
+  kForEveryShard = 1ULL << 49,
 };
 
 // The family that documentation lists it under. Most are ACL categories too.

@@ -71,7 +71,12 @@ void put_off_if_large(const Call& call, std::size_t reply_bytes) {
 }
 
 bool require_own_shard(const Call& call) {
-  const std::string_view error = call.executor.host().stand_in_error(call.session);
+  Host& host = call.executor.host();
+  std::string_view error = host.stand_in_error(call.session);
+  // The server cannot foresee a script's commands, and a shard may be added while a transaction is open.
+  if (error.empty() && call.command.has(kForEveryShard) && call.command.has(kWrite) &&
+      host.may_miss_a_shard(call.session))
+    error = text_of(resp::Reason::kOldMap);
   if (!error.empty()) call.fail(error);
   return error.empty();
 }

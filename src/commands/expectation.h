@@ -16,7 +16,8 @@ bool is_too_large(const Session& session, std::size_t reply_bytes);
 bool may_be_too_large(const Call& call);
 // Gives up the request that has just run, if its reply is too large and it can leave no trace.
 void put_off_if_large(const Call& call, std::size_t reply_bytes);
-// False, after an error, if the client takes this node for a shard that is or was down.
+// False, after an error, if the client takes this node for a shard that is or was down, or if it means to
+// change every shard and may not know them all.
 bool require_own_shard(const Call& call);
 // False, after an error, if a standby's keys would pass for current ones. No gate checks that for a command
 // which a replica answers from its own copy.

@@ -15,4 +15,11 @@ std::optional<Slot> next_slot_to_list(const Command& command, Args args, const S
   return slots.first_from(static_cast<Slot>(cursor % kSlotCount));
 }
 
+bool continues_scan(const Command& command, Args args, const SlotSet& covered) {
+  if (!command.has(kPaged)) return false;
+  const auto cursor = parse_decimal<std::uint64_t>(args[1]);
+  return cursor &&
+         ScanCursor::decode(*cursor, slots_to_list(command, args, covered), ScanCursor::Checks::kAllSlots);
+}
+
 }  // namespace quorate::commands

@@ -24,5 +24,7 @@ struct Listing {
 SlotSet slots_to_list(const Command& command, Args args, const SlotSet& covered);
 // The first of these slots that the request has yet to list.
 std::optional<Slot> next_slot_to_list(const Command& command, Args args, const SlotSet& slots);
+// Whether the request's cursor fits a listing that covers just these slots.
+bool continues_scan(const Command& command, Args args, const SlotSet& covered);
 
 }  // namespace quorate::commands

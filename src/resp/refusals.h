@@ -93,6 +93,7 @@ enum class Reason : std::uint8_t {
   kNothingWritten,
   kRoleUnchecked,
   kWritesReplaced,
+  kOldMap,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -263,6 +264,10 @@ inline constexpr RefusalRow kRefusals[] = {
     {kWritesReplaced, kRequest, Ran::kMaybe, Remedy::kNone,
      "INDOUBT This cluster's data was replaced by the other cluster's after this connection wrote, so its "
      "unconfirmed writes may be lost"},
+    // Some clients repeat a CLUSTERDOWN without end, and never fetch the map on that connection.
+    {kOldMap, kConnection, Ran::kNo, Remedy::kNone,
+     "ERR This connection's map may lack a shard; reconnect the client or send CLUSTER SLOTS on this "
+     "connection, and start again at every primary"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from application import COMMANDS, Writer
+from application import COMMANDS, PROGRAMS, Writer
 from harness import wait_until
 from redis import Redis
 from redis.cluster import RedisCluster
@@ -168,6 +168,29 @@ def test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding(make_cl
         assert wait_until(lambda: scan_whole(sweeper), "a scan to end") == keys
         cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
         assert wait_until(lambda: scan_whole(sweeper), "a scan to end") == keys
+
+
+IDLE_CLIENT = """
+import redis, sys
+loader, counter = (redis.RedisCluster("127.0.0.1", int(sys.argv[1])) for _ in range(2))
+loader.function_load(sys.argv[2])
+print(counter.dbsize(target_nodes=counter.PRIMARIES), flush=True)
+keys = input().split()
+loader.function_load(sys.argv[2].replace("1", "2"), replace=True)
+print([loader.fcall("one", 1, key) for key in keys], counter.dbsize(target_nodes=counter.PRIMARIES))
+"""
+
+
+def test_redis_py_7_reaches_a_shard_that_was_added_while_it_was_idle(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=1)
+    command = [PROGRAMS / "python", "-c", IDLE_CLIENT, str(cluster.primary().port), LIBRARY]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as program:
+        assert program.stdout.readline() == "0\n"
+        cluster.run("reshard", cluster.address, "--shards", 3, "--yes")
+        keys = [cluster.key(shard) for shard in range(3)]
+        for key in keys:
+            assert cluster.call("SET", key, 1) == "OK"
+        assert program.communicate(" ".join(keys))[0] == "[2, 2, 2] 3\n"
 
 
 def test_clients_that_keep_their_first_map_list_every_key_after_reshardings(make_cluster):

@@ -38,6 +38,57 @@ def test_a_node_that_slots_have_left_sends_each_older_client_back_for_the_map(ma
         assert set(answer(lister, "KEYS", "*")) == kept
 
 
+def test_a_command_for_every_shard_is_refused_until_the_connection_has_seen_the_new_shard(make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=2)
+    source, replica = cluster.copies()
+    library = "#!lua name=fares\nredis.register_function('fare', function() return 1 end)"
+    assert source.call("FUNCTION", "LOAD", library) == "fares"
+    changes = [
+        ("FLUSHALL",),
+        ("FLUSHDB",),
+        ("SCRIPT", "FLUSH"),
+        ("FUNCTION", "LOAD", "REPLACE", library.replace("1", "2")),
+        ("FUNCTION", "DELETE", "fares"),
+        ("FUNCTION", "FLUSH"),
+        ("FUNCTION", "RESTORE", "dump"),
+    ]
+
+    def is_sent_back(reply):
+        return isinstance(reply, Error) and "map may lack a shard" in str(reply)
+
+    with source.connect() as client, source.connect() as queuer, replica.connect() as reader:
+        assert client.call("PING") == "PONG"
+        assert reader.call("READONLY") == "OK"
+        assert queuer.pipeline([("MULTI",), ("FUNCTION", "FLUSH")]) == ["OK", "QUEUED"]
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        wait_until(lambda: len(replica.call("CLUSTER", "SLOTS")) == 2, "the replica's map")
+        key = cluster.key(0)
+        assert client.call("SET", key, 1) == "OK"
+        assert client.call("DBSIZE").code == reader.call("DBSIZE").code == "CLUSTERDOWN"
+        assert is_sent_back(client.call("DBSIZE"))
+        assert is_sent_back(reader.call("SCRIPT", "FLUSH"))
+        assert is_sent_back(queuer.call("EXEC")[0])
+        assert is_sent_back(client.call("EVAL", "return redis.call('FLUSHALL')", 0))
+        for change in changes:
+            assert is_sent_back(client.call(*change)), change
+            assert client.pipeline([("MULTI",), change, ("EXEC",)])[2].code == "EXECABORT", change
+        assert client.call("FCALL", "fare", 1, key) == 1
+        assert client.pipeline([("MULTI",), ("DBSIZE",), ("EXEC",)])[2] == [1]
+        with source.connect() as newer:
+            assert newer.call("DBSIZE") == 1
+        assert len(client.call("CLUSTER", "SLOTS")) == 2
+        assert client.pipeline([("DBSIZE",), ("FUNCTION", "FLUSH")]) == [1, "OK"]
+        assert answer(client, "FLUSHALL") == "OK"
+
+
+def test_a_map_that_lists_every_shard_is_good_enough_for_counts_and_functions(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    with cluster.primary(0).connect() as client:
+        assert client.call("PING") == "PONG"
+        cluster.run("reshard", cluster.address, "--shards", 1, "--yes")
+        assert client.pipeline([("DBSIZE",), ("FUNCTION", "FLUSH")]) == [0, "OK"]
+
+
 def test_a_client_that_takes_a_replica_or_a_spare_for_a_primary_is_answered_or_sent_back(make_cluster):
     cluster = make_cluster(shards=1, spares=1)
     assert cluster.call("SET", "k", 1) == "OK"

@@ -101,6 +101,20 @@ def test_a_node_that_restarts_and_follows_another_shard_still_lists_its_old_slot
     assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
 
 
+def test_a_scan_goes_on_at_a_copy_that_once_held_another_shard(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=1, spares=1, racks=5)
+    heir, primary = cluster.primary(0), cluster.primary(1)
+    restart_and_move(cluster, heir, cluster.replicas(1)[0])
+    own = sorted(list_keys(primary))
+    cursor, first = primary.call("SCAN", 0)
+    assert len(first) < len(own)
+    rest = sorted(set(own) - set(first))
+    assert sorted(gather([heir], lambda client: scan(client, cursor=cursor))) == rest
+    assert heir.call("CLUSTER", "FAILOVER") == "OK"
+    cluster.wait_for_heir(1, primary)
+    assert sorted(gather([heir], lambda client: scan(client, cursor=cursor))) == rest
+
+
 def test_a_scan_goes_on_through_slots_that_leave_and_takes_its_options_along(make_cluster):
     cluster = filled(make_cluster, shards=1, replicas=0, spares=1)
     source = cluster.primary()
@@ -132,6 +146,7 @@ def test_a_flush_and_a_transaction_stay_on_their_shard(make_cluster):
         assert set(list_keys(client)) == KEYS
         assert client.call("FLUSHALL").code == "CLUSTERDOWN"
         assert set(client.pipeline([("MULTI",), ("KEYS", "*"), ("EXEC",)])[2][0]) == KEYS - moved
+        assert len(client.call("CLUSTER", "SLOTS")) == 2
         wait_until(lambda: client.call("FLUSHALL") == "OK")
         assert client.call("DBSIZE") == 0
         assert set(list_keys(client)) == moved

@@ -151,6 +151,8 @@ def test_nothing_overtakes_a_refused_flush(make_cluster):
         key = cluster.key(next(shard for shard in range(2) if cluster.primary(shard) is node))
         requests = [("FLUSHALL",), ("SET", key, "new"), ("PUBLISH", "fares", "loaded")]
         assert codes_of_pipeline(node, client, requests) == ["CLUSTERDOWN", "CLUSTERDOWN", "TRYAGAIN"]
+        assert codes_of_pipeline(node, client, requests) == ["ERR", "ERR", "TRYAGAIN"]
+        assert len(client.call("CLUSTER", "SLOTS")) == 2
         wait_until(lambda: client.pipeline(requests) == ["OK", "OK", 0], "the retry")
         assert client.call("GET", key) == "new"
 

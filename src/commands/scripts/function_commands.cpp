@@ -175,7 +175,7 @@ void restore(Call& call) {
   if (install(call, libraries, policy)) call.reply.ok();
 }
 
-constexpr Flags kChanges = kWrite | kNoScript;
+constexpr Flags kChanges = kWrite | kNoScript | kForEveryShard;
 constexpr Flags kShows = kRead | kNoScript | kOnReplicas;
 constexpr Group kFunctionGroup = Group::kScripting;
 constexpr Command kFunctionCommands[] = {

@@ -179,12 +179,12 @@ LoginVerdict Checks::login_verdict(const Connection& client, Instant now) const 
 }
 
 inline Verdict Checks::check_coverage(const Offer& offer) {
-  if (!offer.has(commands::kListsKeys | commands::kFlushes) || !offer.is_gated() ||
+  if (!offer.has(commands::kListsKeys | commands::kForEveryShard) ||
+      (!offer.is_gated() && !offer.client.in_multi) ||
       !lost_slots_.could_mislead(offer.client, offer.request) ||
       !executor_.permits(offer.client, offer.request)) [[likely]]
     return Run{};
-  offer.client.map_fetched_at = offer.now;
-  return Refuse{Reason::kSlotsChanging};
+  return Refuse{lost_slots_.send_for_map(offer.client, *offer.request.command, offer.now)};
 }
 
 [[gnu::always_inline]] inline Verdict Checks::check_gate(const Offer& offer) {

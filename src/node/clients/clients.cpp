@@ -121,7 +121,8 @@ void Clients::add(std::unique_ptr<Connection> client, Instant now) {
   }
   ++stats_.connections_accepted;
   client->id = ++last_id_;
-  client->opened_at = client->map_fetched_at = client->active_at = client->trusted_at = now;
+  client->opened_at = client->map_fetched_at = client->map_shown_at = client->active_at = client->trusted_at =
+      now;
   client->has_session = true;
   executor_.open(*client);
   open_[last_id_] = std::move(client);

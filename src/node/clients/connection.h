@@ -121,6 +121,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   standby::Written written;
   Instant opened_at;
   Instant map_fetched_at;  // As far as this node knows: when it connected, or was last told to.
+  Instant map_shown_at;    // When it connected, or last fetched the map on this connection.
   Instant trusted_at;      // When it connected, or was last seen to be logged in.
   Instant active_at;
   const commands::Command* last_command = nullptr;

@@ -1,5 +1,8 @@
 #include "node/clients/lost_slots.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "commands/listing.h"
 
 namespace quorate::node {
@@ -8,6 +11,11 @@ namespace {
 // For the new owner to serve the slots, for every node's map to say so, and for a client to act on that map.
 constexpr Duration kNewsTakes = 2s;
 
+// redis-py fetches the map after each CLUSTERDOWN, but at one node only, so the others cannot see that.
+bool fetches_map_when_told(const Connection& client) {
+  return client.extras_or_null && client.extras_or_null->library_name.starts_with("redis-py");
+}
+
 }  // namespace
 
 void LostSlots::update(const replication::View& view, bool leading, Instant now) {
@@ -15,7 +23,22 @@ void LostSlots::update(const replication::View& view, bool leading, Instant now)
   slots_ = view.slots;
   leading_ = leading;
   if (leading) led_ = led_ | view.slots;
+  if (leading && std::exchange(last_led_, view.shard).value_or(view.shard) != view.shard)
+    shards_changed_at_ = now;
   arriving_ = view.incoming && !(view.incoming->slots - view.slots).empty();
+}
+
+void LostSlots::update(const cluster::Routing& routing, Instant now) {
+  std::vector<ShardId> owners;
+  std::size_t owned = 0;
+  for (const cluster::Routing::Shard& shard : routing.shards) {
+    if (!shard.slots.empty()) owners.push_back(shard.id);
+    owned += shard.slots.size();
+  }
+  if (owners_.empty() && owned < kSlotCount) return;
+  std::ranges::sort(owners);
+  if (!owners_.empty() && !std::ranges::includes(owners_, owners)) shards_changed_at_ = now;
+  owners_ = std::move(owners);
 }
 
 // The view and the routing arrive apart, so a range that is leaving may be in either.
@@ -27,20 +50,40 @@ SlotSet LostSlots::of_shard(const replication::View& view, const cluster::Routin
 
 // A node with no shard refuses what it does not cover. SCAN may repeat keys, but a restart must not make KEYS
 // do so for a client whose map is right.
-SlotSet LostSlots::covered(const Connection& client, const commands::Command& command,
+SlotSet LostSlots::covered(const Connection& client, const commands::Prepared& request,
                            const replication::View* view, const cluster::Routing& routing) const {
   if (view == nullptr) return led_;
-  const SlotSet slots = led_ | of_shard(*view, routing);
+  const commands::Command& command = *request.command;
+  const SlotSet own = of_shard(*view, routing);
   const bool map_is_old = !leading_ && !client.readonly;
-  return command.has(commands::kPaged) || map_is_old ? slots | inherited_ : slots;
+  const SlotSet all = command.has(commands::kPaged) || map_is_old ? own | led_ | inherited_ : own | led_;
+  // A scan that began at another copy of the shard has none of this node's past.
+  return !continues_scan(command, request.args, all) && continues_scan(command, request.args, own) ? own
+                                                                                                   : all;
 }
 
-// A gateway names the slots that it expects, and a scan's later pages have them in their cursor.
+// Gateways and migrations check for themselves that they have reached every slot.
+bool LostSlots::may_miss_a_shard(const Connection& client) const {
+  return client.map_shown_at < shards_changed_at_ && !client.gateway && !client.is_of_migration();
+}
+
+resp::Reason LostSlots::send_for_map(Connection& client, const commands::Command& command,
+                                     Instant now) const {
+  const bool was_told = std::exchange(client.map_fetched_at, now) >= shards_changed_at_;
+  if (fetches_map_when_told(client)) client.map_shown_at = now;
+  return was_told && command.has(commands::kForEveryShard) && may_miss_a_shard(client)
+             ? resp::Reason::kOldMap
+             : resp::Reason::kSlotsChanging;
+}
+
+// A gateway names the slots that it expects, and a scan's later pages have them in their cursor. A read in a
+// transaction is the way to ask for this shard's keys alone.
 bool LostSlots::could_mislead(const Connection& client, const commands::Prepared& request) const {
-  if ((client.map_fetched_at >= in_every_map_at_ && !arriving_) || client.gateway || client.in_multi ||
-      client.listing || request.fault != commands::Prepared::Fault::kNone)
-    return false;
+  if (request.fault != commands::Prepared::Fault::kNone) return false;
   const commands::Command& command = *request.command;
+  if (client.gateway || client.listing || (client.in_multi && !command.has(commands::kWrite))) return false;
+  if (command.has(commands::kForEveryShard) && may_miss_a_shard(client)) return true;
+  if (client.map_fetched_at >= in_every_map_at_ && !arriving_) return false;
   if (!command.has(commands::kListsKeys)) return command.has(commands::kFlushes);
   if (command.has(commands::kPaged) && request.args[1] != "0") return false;
   const SlotSet wanted = slots_to_list(command, request.args, SlotSet::all());

@@ -5,6 +5,7 @@
 
 #include "cluster/state/record.h"
 #include "commands/expectation.h"
+#include "node/clients/connection.h"
 #include "node/commands/families.h"
 #include "node/commands/topology.h"
 #include "node/folder.h"
@@ -22,6 +23,7 @@ const FamilyParts::Cluster& cluster_parts(const Call& call) { return families_of
 template <Topology::Form form>
 void show_map(Call& call) {
   const auto& parts = cluster_parts(call);
+  static_cast<Connection&>(call.session).map_shown_at = call.executor.host().clock();
   parts.topology.write(form, parts.service.router, call.reply);
 }
 

@@ -50,6 +50,7 @@ void Answerer::answer(Replica& replica, const Request& request, std::string_view
       began > now + kTimePerDelivery || replica.held_bytes + links_.unsent(replica.link) >
                                             std::min(kMaxOwedBytes, executor_.options().room_for_request / 2);
   stand_in_.map_fetched_at = now;  // The replica knows its client, but may hear of a loss later.
+  stand_in_.map_shown_at = began;
   stand_in_.protocol = request.resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2;
   Next next = busy || request.users != copy_.users()      ? Next::kWait
               : executor_.act_as(stand_in_, request.user) ? Next::kSend

@@ -31,9 +31,8 @@ bool Lister::applies_to(const Connection& client, const commands::Prepared& requ
 LateAnswer Lister::list(Connection& client, const commands::Prepared& request, std::string_view bytes,
                         Instant now) {
   const replication::View* const view = replica_.view();
-  const SlotSet covered = applies_to(client, request)
-                              ? lost_slots_.covered(client, *request.command, view, router_.routing())
-                              : SlotSet();
+  const SlotSet covered =
+      applies_to(client, request) ? lost_slots_.covered(client, request, view, router_.routing()) : SlotSet();
   if (covered.empty()) return client.listing.reset(), nullptr;
   const commands::Command& command = *request.command;
   const bool paged = command.has(commands::kPaged);
