@@ -7,9 +7,16 @@
 #include "commands/lua/engine.h"
 #include "keyspace/apply.h"
 #include "keyspace/message_effects.h"
+#include "keyspace/stream/stream_effects.h"
 #include "resp/errors.h"
 
 namespace quorate::commands {
+namespace {
+
+// Every poll of a consumer notes its time, and must not starve a producer that watches the stream.
+bool fails_watches(keyspace::EffectCode code) { return code != keyspace::stream_effects::SetConsumer::kCode; }
+
+}  // namespace
 
 std::string fault_error(const Prepared& request) {
   constexpr std::size_t kShown = 128;
@@ -225,6 +232,7 @@ void Executor::Parts::entries_applied(std::string_view entries) {
       dropped.set(slot);
     } else if (keyspace::concerns_a_key(code)) {
       key_changed(slot, key);
+      if (fails_watches(code)) transactions.key_changed(key);
       if (tracker.active()) tracker.key_changed(key, nullptr);
     }
   });
@@ -233,13 +241,13 @@ void Executor::Parts::entries_applied(std::string_view entries) {
 
 void Executor::Parts::key_changed(Slot slot, std::string_view key) {
   if (slot == kLibrarySlot) return;
-  transactions.key_changed(key);
   waiters.key_changed(key);
 }
 
 void Executor::Parts::effect_added(Slot slot, std::string_view key, keyspace::EffectCode code) {
   if (slot == kLibrarySlot) return;
   notifier.effect_added(key, code);
+  if (fails_watches(code)) transactions.key_changed(key);
   // key_changed() would not do: it skips a second write, though a transaction may have read between the two.
   if (tracker.active())
     tracker.key_changed(key, db.cause() == keyspace::Keyspace::Cause::kCommand ? current.session : nullptr);

@@ -101,6 +101,27 @@ def test_a_watch_does_not_survive_its_primary_losing_and_regaining_the_shard(mak
         assert watcher.pipeline([["MULTI"], ["SET", "trip", "started"], ["EXEC"]]) == ["OK", "QUEUED", None]
 
 
+@pytest.mark.parametrize("through_gateway", [False, True])
+def test_a_consumer_that_finds_nothing_fails_no_watch(make_cluster, through_gateway):
+    cluster = make_cluster(shards=1, replicas=0)
+    server = cluster.add_gateway() if through_gateway else cluster.primary()
+    append = ("XADD", "trip", "*", "stop", 1)
+
+    def poll(consumer):
+        return ("XREADGROUP", "GROUP", "billing", consumer, "STREAMS", "trip", ">")
+
+    with server.connect() as producer, server.connect() as other:
+        assert producer.call("XGROUP", "CREATE", "trip", "billing", "$", "MKSTREAM") == "OK"
+        assert producer.call("WATCH", "trip") == "OK"
+        assert other.call(*poll("first")) is None
+        assert producer.pipeline([("MULTI",), append, ("EXEC",)])[2] is not None
+        assert other.call(*poll("first"))
+        # A change counts even if it shares its entry with a poll.
+        assert producer.call("WATCH", "trip") == "OK"
+        assert other.pipeline([("MULTI",), poll("second"), append, ("EXEC",)])[3][0] is None
+        assert producer.pipeline([("MULTI",), append, ("EXEC",)])[2] is None
+
+
 def test_a_primary_that_is_cut_off_sends_its_waiting_clients_away(make_cluster):
     cluster = make_cluster(shards=1)
     primary, *replicas = cluster.copies()
