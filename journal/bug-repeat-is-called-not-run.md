@@ -15,7 +15,7 @@ The rule: an error may say that a `ONCE` did not run only if the slot's primary 
 
 `test_a_full_shard_never_says_that_a_repeat_did_not_run` and `test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token` show it.
 
-A model tester then found two faults in that fix. A transaction of a repeat and a `PUBLISH` passed for a repeat, and published behind a refused write. It is now refused, also when it is shed. And a gateway of 0.3.0 did not see the `OOM` inside `INDOUBT`, so later requests overtook. A link below protocol level 4 now gets the plain `OOM`, as it did before.
+A model tester then found two faults in that fix. A transaction of a repeat and a `PUBLISH` passed for a repeat, and published behind a refused write. It is now refused, also when it is shed, and so is one of a repeat and a read. And a gateway of 0.3.0 did not see the `OOM` inside `INDOUBT`, so later requests overtook. A link below protocol level 4 now gets the plain `OOM`, as it did before.
 
 ## Cost
 

@@ -73,9 +73,10 @@ bool has_expected_scripts(const Executor::Parts& parts, const Session& session) 
 bool is_shed(Executor& executor, const Session& session, Prepared request) {
   request.tag = nullptr;
   if (!session.expectation || !session.expectation->only_repeat) return false;
-  // Beside its repeats, a transaction may hold a message, which would be published anew.
-  const bool may_publish = session.in_multi && (session.transaction->flags & (kPublishes | kRunsOthers)) != 0;
-  return may_publish || !executor.need(session, request).repeats;
+  // Beside its repeats, a transaction may hold a read or a message, which would overtake a refused write.
+  const bool does_more =
+      session.in_multi && (session.transaction->flags & (kRead | kPublishes | kRunsOthers)) != 0;
+  return does_more || !executor.need(session, request).repeats;
 }
 
 // In the same entry as the request's effects.

@@ -105,6 +105,7 @@ def test_a_full_shard_never_says_that_a_repeat_did_not_run(make_cluster, direct)
     assert server.call("GET", "{a}x") == "1"
     multi, repeat, run = ways_to_charge("old")["queued"][0]
     assert last_reply([("SET", "{b}x", 1), multi, repeat, ("PUBLISH", "charges", 1), run]) == "INDOUBT"
+    assert last_reply([("SET", "{a}x", 2), multi, repeat, ("GET", "{a}x"), run]) == "INDOUBT"
 
 
 def test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token(make_cluster):

@@ -119,9 +119,13 @@ Renewal Renewer::merged_renewal() const {
 // share no number and no epoch, and the one that is running should replace the one that has stopped.
 void Renewer::start_afresh(Renewal& renewal) const {
   renewal.cold = renewal.level >= kThirdProtocolLevel;
-  // Folders that prove nothing may have missed any number of cold renewals, and only the clock passes those.
+  // Older folders may have missed any number of cold renewals, and only the clock passes those. Sound ones
+  // may be older too, while a node that could expose them is silent.
+  const bool proved = renewal.sound && std::ranges::all_of(map_.nodes(), [&](const NodeEntry& node) {
+                        return map_.has_heard(node);
+                      });
   const auto number_after =
-      map_.level() >= kThirdProtocolLevel && !renewal.sound ? number_for_recovery : number_for_cold_renewal;
+      map_.level() >= kThirdProtocolLevel && !proved ? number_for_recovery : number_for_cold_renewal;
   renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();

@@ -511,6 +511,25 @@ STORY(SealedFolders, EpochsRiseThoughTheFoldersAreFromSeveralRestartsAgo) {
   EXPECT_GT(story.process(0)->agent().map().epoch(ShardId(0)), before);
 }
 
+STORY(SealedFolders, EpochsRiseThoughSnapshotsAreRecoveredWithoutTheIntactCopy) {
+  Story story({.shards = 1, .folders = Folders::kImages, .cluster = {.restart_wait = kShortWait}});
+  const Nodes older{0, 1};
+  story.run_for(3s);
+  take_backups(story, older);
+  for (int life = 0; life < 3; ++life) {
+    story.heal();
+    power_off(story, story.all());
+  }
+  const Epoch before = story.record(0).epoch;
+  restore_backups(story, older);
+  story.records.voters_may_forget();
+  power_on(story, older);
+  story.run_for(4 * kShortWait);
+  ASSERT_TRUE(recover(story, 0));
+  story.run_for(3s);
+  EXPECT_GT(story.process(0)->agent().map().epoch(ShardId(0)), before);
+}
+
 STORY(SealedFolders, ALogThatIsPutBackByItselfIsDoubted) {
   Story story(impatient({.shards = 5}));
   const Nodes copies = story.copies(0), older{copies[1], copies[2]};
