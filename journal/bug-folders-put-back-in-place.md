@@ -8,7 +8,7 @@ An overwrite keeps each file's identity, and the stamp changes only with each ru
 
 ## Fix
 
-Each save of the seal leaves an empty file that is named after its generation. `cp` deletes nothing, so a later one exposes the overwrite. If a tool deletes those too, it has usually had to make the seal's own trace again, whose birth time is then after its modification time.
+Each save of the seal leaves an empty file that is named after its generation. `cp` deletes nothing, so a later one exposes the overwrite. A model tester showed that `rsync --inplace --delete` got past that. So each save also replaces the trace before it, whose birth time is then after any modification time that a tool puts back. `ExposesAnOverwriteThatDeletesLaterFiles` shows that.
 
 Renaming one file at each beat was rejected, since a file that vanishes every second fails whoever copies a running folder. A synced new stamp at each beat was rejected too, since it commits the file system's journal on the thread that saves votes.
 
@@ -16,4 +16,4 @@ Renaming one file at each beat was rejected, since a file that vanishes every se
 
 ## Cost and limits
 
-A busy node makes one empty file a second, and keeps up to 32. Two cases still count as a snapshot of the disk, which only beats expose: a copy from the last seconds before a power cut, whose later traces were not yet on disk, and `rsync --inplace --delete` of a copy that is under 32 saves old.
+A busy node makes two empty files a second, and keeps up to 32. Two cases still count as a snapshot of the disk, which only beats expose: a copy from the last seconds before a power cut, whose later traces were not yet on disk, and an overwrite that deletes later files but restores no times.

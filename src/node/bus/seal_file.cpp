@@ -23,7 +23,7 @@ constexpr std::string_view kStampPrefix = "stamp-";
 constexpr std::string_view kTracePrefix = "sealed-";
 // Traces go in batches, since a file that vanishes fails a program that is copying the folder.
 constexpr std::uint64_t kTracesAtMost = 32;
-constexpr std::uint64_t kNanosOfSlack = 1'000'000'000;  // A file system may set a new file's times apart.
+constexpr std::uint64_t kNanosOfSlack = 100'000'000;  // A file system may set a new file's times apart.
 constexpr std::size_t kSealReservedBytes = 16 << 10;
 // The latest ones. No segment changes once a later one exists, so a copy of an earlier one lacks nothing
 // unseen.
@@ -108,7 +108,7 @@ std::string trace_name(std::string_view stamp, std::uint64_t generation) {
 }
 
 // A copy that is written over the folder in place keeps every identity. But it leaves the traces of later
-// saves, or else has had to make its own trace again, which is then younger than its time says.
+// saves, or else its own trace, which the next save made anew, is younger than its time says.
 bool traces_belie(const Seal& seal, std::uint64_t generation, const Folder& folder) {
   const std::string own = trace_name(seal.stamp.name, generation);
   const std::optional<SealedFile> trace = look_at(folder, own);
@@ -194,7 +194,13 @@ void SealFile::save(std::string_view state) {
 // A trace is not synced, and a full disk may refuse it, since only its presence proves anything.
 void SealFile::leave_trace() {
   const std::string trace = trace_name(stamp_, file_.generation());
-  const os::Fd made(::openat(folder_.fd(), trace.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const auto make = [&] {
+    return bool(os::Fd(::openat(folder_.fd(), trace.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)));
+  };
+  // The trace before it is born again, which no program can undo, and its name is never missing.
+  const std::string before = trace_name(stamp_, file_.generation() - 1);
+  if (make()) ::renameat(folder_.fd(), trace.c_str(), folder_.fd(), before.c_str());
+  const bool made = make();
   const auto remove_all_but = [this](const std::string& kept, std::string_view prefix) {
     for (const std::string& name : names_in(folder_, prefix)) {
       if (name != kept) ::unlinkat(folder_.fd(), name.c_str(), 0);

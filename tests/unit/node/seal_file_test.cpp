@@ -78,6 +78,12 @@ TEST_F(SealFileTest, APowerCutMayTakeTheNameOfTheLastSegmentButNoOther) {
   EXPECT_EQ(find().match, Match::kNo);
 }
 
+TEST_F(SealFileTest, ExposesAnOverwriteThatDeletesLaterFiles) {
+  run("cp -a n b && sleep 0.3");
+  shell("for file in $(ls n); do test -e b/$file || rm n/$file; done; cp -a b/. n");
+  EXPECT_EQ(find().match, Match::kNo);
+}
+
 TEST_F(SealFileTest, ExposesEachWayOfPuttingACopyBack) {
   for (const char* command : {"rm -r n && cp -a b n", "rm -r n && mv b n", "tar -C b -c . | tar -C n -x",
                               "cp -a b/. n", "cp -r b/. n", "sleep 1.1 && rm n/sealed-* && cp -a b/. n",
