@@ -12,7 +12,7 @@ Each check had to record its own refusal, and the checks of coverage and migrati
 
 The lead about scripts that declare no key was right, in both directions. `test_nothing_overtakes_a_refused_flush` and `test_requests_with_no_key_keep_their_order_through_a_refusal` show these.
 
-A model tester then found that a transaction which is refused for its `PUBLISH` held nothing back. It now holds back its slot, as `test_nothing_overtakes_a_transaction_that_is_refused_for_its_message` shows.
+A model tester then found that a transaction which is refused for its `PUBLISH` held nothing back. It now holds back its slot, as `test_nothing_overtakes_a_transaction_that_is_refused_for_its_message` shows. Another model tester found two more cases: a flush in such a transaction, and a `PUBLISH` behind a transaction whose write got `OOM` as it was queued. `test_refused_transactions.py` shows those.
 
 Another lead saw requests run behind an `OOM` for the same key, in pipelines of several megabytes. By reading, that is the promise's limit: a refusal covers the input that had reached the machine when the first request was refused. If each refusal that follows from it covered more, a client that never pauses would be refused for good.
 

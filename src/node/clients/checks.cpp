@@ -237,6 +237,14 @@ void Checks::note_lost_transaction(const Offer& offer, const Verdict& verdict) {
   for (const std::optional<Slot> slot : {client.transaction->slot, offer.need.slot}) {
     if (slot && !client.is_behind_refusal(slot)) client.note_refusal({Reason::kBehindRefusedWrite, slot});
   }
+  const bool is_queued = !offer.has(commands::kUnqueued);
+  const auto spans = [](commands::Flags flags, std::optional<Slot> slot) {
+    return (flags & commands::kFlushes) != 0 || (!slot && (flags & commands::kRunsOthers) != 0);
+  };
+  if ((spans(client.transaction->flags, client.transaction->slot) ||
+       (is_queued && spans(offer.flags, offer.need.slot))) &&
+      !client.is_behind_refusal(std::nullopt))
+    client.note_refusal({Reason::kBehindRefusedWrite});
 }
 
 // A refusal inside a transaction is one of all its commands. A gateway orders its clients' messages itself.
@@ -245,7 +253,7 @@ void Checks::note_refused(const Offer& offer, Reason reason) {
   const std::optional<Slot> slot = offer.need.slot;
   // Shedding refuses a whole stretch of input, and no request depends on a message.
   if (!offer.is_gated() || reason == Reason::kOverloaded || reason == Reason::kBehindRefusedWrite) return;
-  if (offer.writes() && !client.gateway) client.note_refused_write();
+  if ((offer.writes() || client.in_multi) && !client.gateway) client.note_refused_write();
   if (!slot && !spans_slots(offer)) return;
   // If each refusal prolonged the one that caused it, a client that never pauses would be refused for good.
   if (!client.is_behind_refusal(slot)) client.note_refusal({reason, slot});

@@ -9,9 +9,9 @@ namespace {
 
 constexpr Duration kShortWait = 2s;
 
-Plan impatient(Plan plan) {
+Plan impatient(Plan plan, bool without_silent = true) {
   plan.cluster.restart_wait = kShortWait;
-  plan.cluster.restart_without_silent = true;
+  plan.cluster.restart_without_silent = without_silent;
   return plan;
 }
 
@@ -263,11 +263,11 @@ void the_last_write_of_an_only_copy_is_damaged() {
 
 namespace {
 
-Plan recycling(Plan plan) {
+Plan recycling(Plan plan, bool without_silent = true) {
   plan.replication.compact_after_bytes = 5000;
   plan.storage.segment_bytes = 3000;
   plan.command_gap = 5ms;
-  return impatient(plan);
+  return impatient(plan, without_silent);
 }
 
 void await_recycled_segments(Story& story, unsigned more) {
@@ -278,12 +278,14 @@ void await_recycled_segments(Story& story, unsigned more) {
 }  // namespace
 
 void power_fails_under_recycled_logs() {
-  Story story(recycling({.shards = 1}));
-  for (int round = 0; round < 10; ++round) {
-    await_recycled_segments(story, 3);
-    story.run_for(round * 7ms);
-    power_off(story, story.all());
-    story.heal();
+  for (const bool without_silent : {false, true}) {
+    Story story(recycling({.shards = 1}, without_silent));
+    for (int round = 0; round < 10; ++round) {
+      await_recycled_segments(story, 3);
+      story.run_for(round * 7ms);
+      power_off(story, story.all());
+      story.heal();
+    }
   }
 }
 
@@ -393,12 +395,14 @@ STORY(SealedFolders, ASiteThatComesBackWholeDoesNotWait) {
 
 // An overwrite in place leaves the same times as a change of owner does.
 STORY(SealedFolders, ChangedTimesProveNothingWithoutAnotherNodesBeat) {
-  for (const bool touched : {false, true}) {
-    Story story(impatient({.shards = 1, .replicas = 0}));
-    story.cut_power(0);
-    if (touched) story.touch_folder(0);
-    story.start(0);
-    EXPECT_EQ(story.outage() < 5, !touched);
+  for (const bool without_silent : {false, true}) {
+    for (const bool touched : {false, true}) {
+      Story story(impatient({.shards = 1, .replicas = 0}, without_silent));
+      story.cut_power(0);
+      if (touched) story.touch_folder(0);
+      story.start(0);
+      EXPECT_EQ(story.outage() < 5, !touched);
+    }
   }
 }
 
@@ -422,29 +426,34 @@ STORY(SealedFolders, OneOfTwoCopiesInSyncIsNotEnough) {
 }
 
 STORY(SealedFolders, AStoppedClusterDoesWithoutAVotersLostFolder) {
-  for (const bool new_address : {false, true}) {
-    Story story(impatient({.shards = 1}));
-    const NodeNumber emptied = story.primary(0);
-    shut_down_all(story);
-    story.damage(emptied, World::Damage::kEmpty);
-    if (new_address) story.change_address(emptied);
-    power_on(story, story.all());
-    EXPECT_LT(story.outage(), 5);
+  for (const bool without_silent : {false, true}) {
+    for (const bool new_address : {false, true}) {
+      if (new_address && !without_silent) continue;  // The lost folder is then only silent.
+      Story story(impatient({.shards = 1}, without_silent));
+      const NodeNumber emptied = story.primary(0);
+      shut_down_all(story);
+      story.damage(emptied, World::Damage::kEmpty);
+      if (new_address) story.change_address(emptied);
+      power_on(story, story.all());
+      EXPECT_LT(story.outage(), 5);
+    }
   }
 }
 
 STORY(SealedFolders, ARecoveredClusterComesBackFromAPowerCut) {
-  Story story(impatient({.spares = 3, .racks = 3}));
-  const Nodes kept = story.rack(story.machine(story.primary(0)).rack);
-  story.lose(story.all_but(kept), Loss::kKill);
-  story.run_for(4s);
-  ASSERT_TRUE(recover(story, kept[0]));
-  story.run_for(10s);
-  power_off(story, kept);
-  power_on(story, kept);
-  story.run_for(3 * kShortWait);
-  for (unsigned shard = 0; shard < 3; ++shard)
-    EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+  for (const bool without_silent : {false, true}) {
+    Story story(impatient({.spares = 3, .racks = 3}, without_silent));
+    const Nodes kept = story.rack(story.machine(story.primary(0)).rack);
+    story.lose(story.all_but(kept), Loss::kKill);
+    story.run_for(4s);
+    ASSERT_TRUE(recover(story, kept[0]));
+    story.run_for(10s);
+    power_off(story, kept);
+    power_on(story, kept);
+    story.run_for(3 * kShortWait);
+    for (unsigned shard = 0; shard < 3; ++shard)
+      EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+  }
 }
 
 STORY(SealedFolders, TwoTrustedLogsDoWithoutALongerOneThatCannotBeWritten) {
@@ -471,25 +480,27 @@ STORY(SealedFolders, OneMovedFolderNeedsNoOperator) {
 }
 
 STORY(SealedFolders, AMovedClusterNeedsOneRecoveryAndLosesNothing) {
-  for (const Plan& plan : {Plan{}, with_memory_acks({}), Plan{.shards = 1, .replicas = 0}}) {
-    Story story(impatient(plan));
-    story.clients.stop();
-    story.run_for(1s);
-    const std::map<Slot, Value> before = values_held(story);
-    shut_down_all(story);
-    for (const NodeNumber node : story.all()) story.move_folder(node);
-    power_on(story, story.all());
-    story.run_for(3 * kShortWait);
-    EXPECT_EQ(story.events("take-over"), 0);
-    EXPECT_THAT(ask(story, 0, "RECOVER", "{}").text, testing::HasSubstr("nothing, if these"));
-    ASSERT_TRUE(recover(story, 0));
-    ASSERT_TRUE(story.run_until([&] { return !weakness(story); }, 10s));
-    EXPECT_EQ(values_held(story), before);
-    for (const NodeNumber node : story.all()) EXPECT_TRUE(story.machine(node).set_aside.empty());
+  for (const bool without_silent : {false, true}) {
+    for (const Plan& plan : {Plan{}, with_memory_acks({}), Plan{.shards = 1, .replicas = 0}}) {
+      Story story(impatient(plan, without_silent));
+      story.clients.stop();
+      story.run_for(1s);
+      const std::map<Slot, Value> before = values_held(story);
+      shut_down_all(story);
+      for (const NodeNumber node : story.all()) story.move_folder(node);
+      power_on(story, story.all());
+      story.run_for(3 * kShortWait);
+      EXPECT_EQ(story.events("take-over"), 0);
+      EXPECT_THAT(ask(story, 0, "RECOVER", "{}").text, testing::HasSubstr("nothing, if these"));
+      ASSERT_TRUE(recover(story, 0));
+      ASSERT_TRUE(story.run_until([&] { return !weakness(story); }, 10s));
+      EXPECT_EQ(values_held(story), before);
+      for (const NodeNumber node : story.all()) EXPECT_TRUE(story.machine(node).set_aside.empty());
 
-    story.run_for(100ms);
-    shut_down_all(story);
-    story.heal();
+      story.run_for(100ms);
+      shut_down_all(story);
+      story.heal();
+    }
   }
 }
 
