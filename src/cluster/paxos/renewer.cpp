@@ -125,7 +125,7 @@ void Renewer::start_afresh(Renewal& renewal) const {
                         return map_.has_heard(node);
                       });
   const auto number_after =
-      map_.level() >= kThirdProtocolLevel && !proved ? number_for_recovery : number_for_cold_renewal;
+      map_.level() >= kThirdProtocolLevel && !proved ? number_for_unproved_renewal : number_for_cold_renewal;
   renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();

@@ -34,6 +34,14 @@ std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, st
   return next_open_number(million_of(top) + kBallotsPerColdStart + random.below(kBallotsPerColdStart / 2));
 }
 
+std::uint64_t number_for_unproved_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
+                                          Random& random) {
+  // A clock that is plainly wrong would only take away the lead that a later recovery has over the millions.
+  const bool plausible = clock_number(unix_ms) == unix_ms / 10;
+  return std::max(number_for_cold_renewal(top, level, unix_ms, random),
+                  plausible ? next_open_number(clock_number(unix_ms)) : 0);
+}
+
 std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
                                   Random& random) {
   const std::uint64_t clock = QUORATE_BROKEN("D3_clock") ? kFirstClockNumber : clock_number(unix_ms);

@@ -26,6 +26,8 @@ constexpr bool follows_clock(std::uint64_t number, ProtocolLevel level) {
 // Each is above `top`, the highest number that is known.
 std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
                                       Random& random);
+std::uint64_t number_for_unproved_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
+                                          Random& random);
 std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
                                   Random& random);
 

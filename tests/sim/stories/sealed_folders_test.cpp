@@ -15,6 +15,11 @@ Plan impatient(Plan plan, bool without_silent = true) {
   return plan;
 }
 
+Plan with_right_clocks(Plan plan) {
+  plan.began = 1'800'000'000s;
+  return plan;
+}
+
 void power_off(Story& story, const Nodes& nodes) {
   for (const NodeNumber node : nodes) story.cut_power(node);
 }
@@ -505,7 +510,7 @@ STORY(SealedFolders, AMovedClusterNeedsOneRecoveryAndLosesNothing) {
 }
 
 STORY(SealedFolders, EpochsRiseThoughTheFoldersAreFromSeveralRestartsAgo) {
-  Story story({.shards = 1});
+  Story story(with_right_clocks({.shards = 1}));
   shut_down_all(story);
   take_backups(story, story.all());
   for (int life = 0; life < 3; ++life) {
@@ -523,7 +528,8 @@ STORY(SealedFolders, EpochsRiseThoughTheFoldersAreFromSeveralRestartsAgo) {
 }
 
 STORY(SealedFolders, EpochsRiseThoughSnapshotsAreRecoveredWithoutTheIntactCopy) {
-  Story story({.shards = 1, .folders = Folders::kImages, .cluster = {.restart_wait = kShortWait}});
+  Story story(
+      with_right_clocks({.shards = 1, .folders = Folders::kImages, .cluster = {.restart_wait = kShortWait}}));
   const Nodes older{0, 1};
   story.run_for(3s);
   take_backups(story, older);
