@@ -12,4 +12,4 @@ After a failure the lookout goes on from another slot, and begins a new pass eac
 
 ## Tests
 
-See `test_an_old_source_stops_while_a_shard_of_its_heir_is_down`.
+See `test_an_old_source_stops_while_a_shard_of_its_heir_is_down` and `test_an_old_source_stops_though_a_new_link_takes_seconds`, which delays a link but uses no TLS.

@@ -242,7 +242,7 @@ inline look(r, p) {
 #ifdef DRAFT_B7_EACH_SLOT /* a slot is taken as soon as it is ready itself */
 #define PREPARED(r, p) IN(p, ready[r])
 #else
-#define PREPARED(r, p) (stopped[r] == ASKED(r) && (IN(r, forced) || ready[r] == PARTS_OF(target[r])))
+#define PREPARED(r, p) (IN(r, forced) -> IN(p, stopped[r]) : stopped[r] == ALL && ready[r] == PARTS_OF(target[r]))
 #endif
 
 #ifdef BREAK_B6_PROMISE

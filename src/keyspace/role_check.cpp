@@ -6,12 +6,16 @@
 
 namespace quorate::standby {
 
-RoleCheck::RoleCheck(Pairings stored, SlotSet slots, feed::Lineage recovery, bool vouched_for)
+RoleCheck::RoleCheck(Pairings stored, SlotSet slots, feed::Lineage recovery, bool vouched_for,
+                     const SlotSet& incoming)
     : stored_(std::move(stored)), slots_(std::move(slots)), recovery_(recovery), known_(stored_) {
   if (!vouched_for && !QUORATE_BROKEN("B11_start")) {
     const auto is_stamped = [&](const Pairing& slot) { return slot.checked_after == recovery_; };
     recovered_ = recovery_ && stored_.where(is_stamped, slots_).empty();
     unanswered_ = recovered_ ? slots_ : paired();
+    // Their last owner may have given them up before this node started.
+    if (!QUORATE_BROKEN("B11_incoming"))
+      unanswered_ = unanswered_ | stored_.where(std::mem_fn(&Pairing::heeds_peer), incoming);
   }
   if (recovered_ && !QUORATE_BROKEN("B12_behind"))
     known_.change(slots_, [](Pairing& slot) { slot.behind = slot.is_standby(); });
@@ -25,8 +29,8 @@ void RoleCheck::follow(const Pairings& stored, const SlotSet& slots) {
   known_.take(stored, changed);
   handed_at_.set(changed, std::nullopt);
   stored_ = stored;
+  unanswered_ = unanswered_ - (slots_ - slots);
   slots_ = slots;
-  unanswered_ = unanswered_ & slots;
   stamp();
 }
 
@@ -39,14 +43,14 @@ void RoleCheck::recall(const Pairing& usual, bool is_empty) {
   // A copy from after the pairing began has no keys that are its own alone.
   const bool is_of_pair =
       !stored_.where([&](const Pairing& slot) { return slot.peer == usual.peer; }).empty();
-  known_.change(unanswered_,
+  known_.change(unanswered_ & slots_,
                 [&](Pairing& slot) { catch_up_with_cluster(slot, usual, is_empty || is_of_pair); });
   stamp();
 }
 
 void RoleCheck::hear(const Report& peer, Side side, feed::Lineage lineage) {
-  const SlotSet answered =
-      known_.where([&](const Pairing& slot) { return slot.peer == peer.side; }, peer.slots & unanswered_);
+  const SlotSet answered = known_.where([&](const Pairing& slot) { return slot.peer == peer.side; },
+                                        peer.slots & unanswered_ & slots_);
   for (const auto& row : peer.pairings.of(recovered_ ? answered : SlotSet())) {
     if (row.value.peer == side)
       known_.change(row.slots, [&](Pairing& slot) { catch_up_with_peer(slot, row.value); });

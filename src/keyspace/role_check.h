@@ -10,8 +10,10 @@ namespace quorate::standby {
 class RoleCheck {
  public:
   // `recovery` names the latest one of the shard or of its cluster's voters, and is zero if there was none.
-  // The primary is `vouched_for` if it takes over from one that had no doubts.
-  RoleCheck(Pairings stored, SlotSet slots, feed::Lineage recovery, bool vouched_for);
+  // The primary is `vouched_for` if it takes over from one that had no doubts. `incoming` are the slots of a
+  // move that is arriving.
+  RoleCheck(Pairings stored, SlotSet slots, feed::Lineage recovery, bool vouched_for,
+            const SlotSet& incoming = {});
 
   // Call it whenever either has changed. A change of a stored role replaces what was known of it.
   void follow(const Pairings& stored, const SlotSet& slots);

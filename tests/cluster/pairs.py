@@ -27,3 +27,18 @@ def stale(server, *command):
 
 def await_problem(cluster, words):
     wait_until(lambda: words in cluster.run("status", cluster.address, check=False).stdout, words)
+
+
+def lose_a_replica(cluster, shard=0):
+    replica = cluster.replicas(shard)[-1]
+    replica.kill()
+    wait_until(lambda: replica not in cluster.copies(shard), "the replica to be dropped")
+    return replica
+
+
+def leave_one_copy(cluster):
+    """Of shard 0, while the voters keep their majority. Shard 1 has no replica to lend as a logger."""
+    for shard in (1, 0, 0):
+        lose_a_replica(cluster, shard)
+        wait_until(lambda: (roll := cluster.status()["roll"])["live"] == len(roll["seats"]), "a whole roll")
+    wait_until(lambda: "NOREPLICAS" in str(cluster.primary().call("PERSIST", cluster.key(0))), "a refusal")

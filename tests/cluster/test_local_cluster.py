@@ -61,6 +61,13 @@ def test_up_serves_at_once_and_comes_back_after_down(home, port):
     assert all(int(client.get(f"trip:{number}")) == number for number in range(200))
 
 
+def test_up_starts_a_standby_again(make_cluster, home, port):
+    up_one_shard(home, port)
+    quorate("standby", f"127.0.0.1:{port}", "--of", make_cluster(shards=1, replicas=0).address)
+    quorate("down", "--dir", home)
+    assert quorate("up", "--dir", home, "--detach", check=False).returncode == 0
+
+
 def test_up_spreads_each_shard_over_its_zones(home, port):
     for options in ("--zones", 3, "--racks", 2, "--shards", 2, "--port", port), ():
         quorate("up", "--dir", home, "--detach", *options)

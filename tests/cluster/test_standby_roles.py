@@ -4,7 +4,17 @@ import time
 
 import pytest
 from harness import Error, wait_until
-from pairs import FOREVER, UNCHECKED, attach, await_problem, confirm, force, stale
+from pairs import (
+    FOREVER,
+    UNCHECKED,
+    attach,
+    await_problem,
+    confirm,
+    force,
+    leave_one_copy,
+    lose_a_replica,
+    stale,
+)
 
 
 def refuses_until(node, words, key="hold"):
@@ -38,13 +48,6 @@ def replace(cluster, lost):
     for node in lost:
         cluster.run("forget", cluster.address, node.id, check=False)
     cluster.wait_healthy()
-
-
-def lose_a_replica(cluster):
-    replica = cluster.replicas()[-1]
-    replica.kill()
-    wait_until(lambda: replica not in cluster.copies(), "the replica to be dropped")
-    return replica
 
 
 @pytest.mark.parametrize("heir", ["is as it was", "has a new standby", "is unpaired"])
@@ -90,9 +93,7 @@ def test_an_old_source_that_cannot_write_stops(make_cluster):
     attach(new, old)
     key, node = old.key(0), old.primary(0)
     confirm(old, "SET", key, "old")
-    for _ in range(2):
-        lose_a_replica(old)
-        wait_until(lambda: (roll := old.status()["roll"])["live"] == len(roll["seats"]), "a whole roll")
+    leave_one_copy(old)
     assert old.call("GET", key) == "old"
     force(new)
     wait_until(lambda: str(node.call("GET", key)).startswith("STANDBY"), "the lone copy to stop")

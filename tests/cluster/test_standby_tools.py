@@ -1,12 +1,13 @@
 """What quorate standby, promote and unpair check before they act, and what they say afterwards."""
 
 import os
+import socket
 import subprocess
 import time
 
 import pytest
 from harness import QUORATE, wait_until
-from pairs import FOREVER, attach, await_problem, confirm, force, stale
+from pairs import FOREVER, attach, await_problem, confirm, force, leave_one_copy, stale
 
 
 def varint(number):
@@ -15,6 +16,12 @@ def varint(number):
 
 def struct(fields):
     return varint(len(fields)) + fields
+
+
+def set_contact(cluster, port):
+    """With the password "old", as from a tool whose clock is ten minutes ahead."""
+    contact = struct(b"\x01" + struct(b"\x09127.0.0.1" + varint(port)) + b"\x03old")
+    assert cluster.call("QUORATE", "STANDBY", "CONTACT", int((time.time() + 600) * 1e6), contact) == "OK"
 
 
 def stop(source, standby):
@@ -166,8 +173,7 @@ def test_a_planned_promotion_waits_for_the_last_changes(make_cluster, broken):
 def test_a_contact_from_a_clock_that_is_behind_still_counts(make_cluster):
     source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
     attach(standby, source)
-    contact = struct(b"\x01" + struct(b"\x09127.0.0.1" + varint(source.nodes[0].port)) + b"\x03old")
-    assert standby.call("QUORATE", "STANDBY", "CONTACT", int((time.time() + 600) * 1e6), contact) == "OK"
+    set_contact(standby, source.nodes[0].port)
     attach(standby, source)
     standby.nodes[0].restart()
     confirm(source, "SET", "hold", "1")
@@ -187,3 +193,49 @@ def test_a_promotion_waits_for_a_primary(make_cluster):
                 pass
             node.start()
             assert promotion.wait(90) == 0
+
+
+@pytest.mark.parametrize("short", ["source", "standby"])
+def test_a_shard_that_cannot_write_leaves_the_others_a_source(make_cluster, short):
+    cluster, other = make_cluster(shards=2), make_cluster(shards=1, replicas=0)
+    source, standby = (cluster, other) if short == "source" else (other, cluster)
+    attach(standby, source)
+    leave_one_copy(cluster)
+    if short == "standby":
+        source.kill()
+    forced = ["--source-gone", "--yes"] if short == "standby" else []
+    assert "NOREPLICAS" in standby.run("promote", standby.address, *forced, check=False).stderr
+    assert cluster.call("INCR", cluster.key(1)) == 1
+
+
+def test_turning_round_can_be_repeated_in_the_same_folder(make_cluster, folder):
+    old, new = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(new, old)
+    old.kill()
+    force(new)
+    old.start()
+    (folder / "aside").mkdir()
+    (folder / "aside" / "shard-0.entries").write_text("unfinished")
+    assert "aside/try-2" in attach(old, new, "--set-aside", folder / "aside").stdout
+
+
+def test_an_old_source_stops_though_a_new_link_takes_seconds(make_cluster):
+    old, new = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(new, old)
+    assert new.call("ACL", "SETUSER", "quorate-standby", ">old")
+    with socket.create_server(("127.0.0.1", 0)) as relay:
+        set_contact(old, relay.getsockname()[1])
+        old.nodes[0].pause()
+        force(new)
+        old.nodes[0].resume()
+
+        def relay_slowly():
+            with relay.accept()[0] as near, socket.create_connection(("127.0.0.1", new.nodes[0].port)) as far:
+                time.sleep(1.5)  # As long as handshakes take with round trips of 300 ms.
+                far.sendall(near.recv(1000))
+                far.shutdown(socket.SHUT_WR)
+                near.sendall(far.makefile("rb").read())
+                near.recv(1000)
+            return str(old.nodes[0].call("GET", "a")).startswith("STANDBY")
+
+        wait_until(relay_slowly, "the old source to stop")

@@ -90,6 +90,12 @@ def test_confirmed_holds_outlive_their_region(tmp_path):
     assert int(confirmed) >= 24 and int(given_up) >= 24  # The drill waits for one of each rider's.
 
 
+def test_confirmed_holds_outlive_promotions_amid_faults(tmp_path):
+    result = drill_regions("region-faults", tmp_path, "--gateway", "--duration", 40)
+    assert result.returncode == 0
+    assert int(re.findall(r"confirmed (\d+), ", result.stdout)[-1]) >= 24
+
+
 def test_a_source_that_confirms_without_its_standby_is_caught(tmp_path):
     broken = {"program": QUORATE + "_broken", "env": {"BROKEN_RULES": "B4_no_receipt"}}
     result = drill_regions("region-loss", tmp_path, **broken)

@@ -159,7 +159,8 @@ void PairKeeper::follow_view() {
     const bool was_recovered = view->recovery || routing.recovered_ms != 0;
     roles_.emplace(stored, view->slots,
                    was_recovered ? feed::lineage_of(cluster_, view->recovery.value) : feed::Lineage(),
-                   parts_.replica.standing().is_vouched_for(view->recovery));
+                   parts_.replica.standing().is_vouched_for(view->recovery),
+                   view->incoming ? view->incoming->slots : SlotSet());
     acted_on_ = stored;
     peer_ = {};
     lookout_.reset();

@@ -120,11 +120,13 @@ void wait_until_serving(const std::vector<Address>& nodes, const client::Access&
     const client::SlotMap map = complete_map(nodes.front(), access);
     client::fan_out(map.ranges.size(), [&](std::size_t index) {
       const client::SlotMap::Range& range = map.ranges[index];
-      // It passes a write's checks and changes nothing. The user's rights are the last of those checks.
+      // It passes a write's checks and changes nothing. The user's rights are the last of those checks. A
+      // standby is up once it refuses for being one.
       client::Client client(range.primary, access, kCallTimeout);
       const client::Command probe{"PERSIST", key_in(range.slots)};
       if (const resp::Reply reply = client.call(probe);
-          reply.is_error() && !is_kind_of(resp::reason_of(reply.text), resp::Reason::kNoPermission))
+          reply.is_error() && !is_kind_of(resp::reason_of(reply.text), resp::Reason::kNoPermission) &&
+          resp::reason_of(reply.text) != resp::Reason::kStandbyWrite)
         client.demand(probe);
     });
   });

@@ -55,8 +55,9 @@ void await_catch_up(Region& standby, Region& source) {
 
 }  // namespace
 
-void attach(Region& standby, Region& source, const std::filesystem::path& folder,
+void attach(Region& standby, Region& source, const std::filesystem::path& wanted_folder,
             const std::function<void(const std::string&)>& confirm) {
+  const std::filesystem::path folder = unused_folder(wanted_folder);
   const Survey own = standby.survey(), theirs = source.survey();
   const std::string name = standby.address().text(), source_name = source.address().text();
   const Generation generation = theirs.highest(&Pairing::generation);

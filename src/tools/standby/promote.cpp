@@ -92,6 +92,10 @@ class PlannedPromotion {
   // Whether the other side answered prepare(), and is paired with the target.
   bool other_answered() const { return other_answered_; }
 
+  // A shard that cannot write could neither finish a promotion nor undo it. No slot turns round for the
+  // generation zero, so this step changes nothing in a pair, but it must be let in as a write.
+  void require_writes() { other_.take({Step::Kind::kTurn, theirs_.side, own_.side}); }
+
   void stop_and_drain(Duration patience) {
     do {
       generation_ = generation_for(own_.side, theirs_.side,
@@ -157,9 +161,20 @@ void force(Region& target, Region* other, Generation after) {
   const Survey own = target.survey();
   const Side peer = own.highest(&Pairing::peer);
   const Generation generation = forced_generation(own.side, peer, highest_known(own), os::unix_micros());
-  target.take(
-      {.kind = Step::Kind::kStop, .own = own.side, .peer = peer, .generation = generation, .after = after});
-  target.take({Step::Kind::kSeize, own.side, peer, generation});
+  try {
+    target.take(
+        {.kind = Step::Kind::kStop, .own = own.side, .peer = peer, .generation = generation, .after = after});
+  } catch (const client::Error& error) {
+    // A shard that cannot write must not keep the others from serving.
+    if (error.lasting) throw;
+    fmt::print("Not every shard is ready: {}\n", error.what());
+  }
+  try {
+    target.take({Step::Kind::kSeize, own.side, peer, generation});
+  } catch (const client::Error& error) {
+    throw std::runtime_error(
+        fmt::format("only some slots may have been promoted, so run this again: {}", error.what()));
+  }
   std::string_view fate = "stops as soon as it reaches this one";
   if (other != nullptr) {
     try {
@@ -217,6 +232,12 @@ void try_to_promote(Region& target, const client::Access& other_access,
     return force_after(error);
   }
   if (planned->is_done()) return fmt::print("{} is the source already.\n", name);
+  try {
+    if (!confirm_force) planned->require_writes();
+  } catch (const client::Error& error) {
+    throw std::runtime_error(
+        fmt::format("the source cannot hand over, so nothing was changed: {}", error.what()));
+  }
   try {
     try {
       planned->stop_and_drain(confirm_force ? kPatienceBeforeForce : Region::kPatience);

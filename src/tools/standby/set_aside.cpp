@@ -8,6 +8,7 @@
 
 #include "keyspace/apply.h"
 #include "keyspace/message_effects.h"
+#include "storage/archive.h"
 #include "tools/backup/backup.h"
 #include "tools/backup/feed_client.h"
 
@@ -55,6 +56,20 @@ std::optional<std::set<std::string>> keys_changed_since(const Region& former, co
 }
 
 }  // namespace
+
+// What an unfinished backup has left stays, since another run may still be writing it.
+std::filesystem::path unused_folder(const std::filesystem::path& wanted) {
+  const auto is_unfinished = [](const std::filesystem::path& folder) {
+    return std::filesystem::is_directory(folder) &&
+           !std::filesystem::exists(folder / storage::kManifestName) &&
+           std::ranges::any_of(std::filesystem::directory_iterator(folder), [](const auto& entry) {
+             return entry.path().filename().string().starts_with("shard-");
+           });
+  };
+  std::filesystem::path folder = wanted;
+  for (int number = 2; is_unfinished(folder); ++number) folder = wanted / fmt::format("try-{}", number);
+  return folder;
+}
 
 void set_aside(const Region& former, const Survey& stopped, const Cursors& parted,
                const std::filesystem::path& folder) {

@@ -7,6 +7,9 @@
 
 namespace quorate::standby {
 
+// That folder, or a new one inside it if an interrupted run has used it.
+std::filesystem::path unused_folder(const std::filesystem::path& wanted);
+
 // Makes `folder` a backup of the stopped cluster. If its logs reach back to where the other side `parted`,
 // the folder also lists the keys that have changed since. Throws std::runtime_error.
 void set_aside(const Region& former, const Survey& stopped, const Cursors& parted,

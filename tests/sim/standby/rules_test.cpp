@@ -138,6 +138,13 @@ bool restarted_source_asks_first(Pair& pair) {
          serves(first_source({}, true));
 }
 
+bool slots_that_were_moving_at_a_restart_are_checked(Pair& pair) {
+  const Pairings stored = first_source().stored();
+  RoleCheck roles = after_asking({stored, {0, 99}, {}, false, {100, 199}}, pair);
+  roles.follow(stored, {0, 199});
+  return !serves(roles) && serves(after_asking(roles, pair));
+}
+
 bool source_stops_before_it_can_write(Pair& pair) {
   return promote(pair, kSeize, 100) && !serves(after_asking(first_source({}, true), pair));
 }
@@ -214,6 +221,7 @@ const std::map<std::string, bool (*)(Pair&)> kStories{
     {"B9_halt", recovered_source_replaces_nothing_unasked},
     {"B9_swap", recovered_old_source_needs_a_copy},
     {"B11_start", restarted_source_asks_first},
+    {"B11_incoming", slots_that_were_moving_at_a_restart_are_checked},
     {"B11_unwritten", source_stops_before_it_can_write},
     {"B11_vouch", doubts_pass_to_the_heir},
     {"B11_patient", only_a_restarted_source_stops_waiting},
