@@ -32,6 +32,12 @@ class Import final : public replication::LibraryImport {
     carry(pairings_from(library_value(target_, kPairingsKey)),
           pairings_from(library_value(source_, kPairingsKey)));
     carry(cursors_in(target_), cursors_in(source_));
+    // At a standby, the slots that arrive use whatever their last shard had.
+    source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+      const std::string key = key_for(LibraryKey::kUsers, item->key());
+      if (const std::optional<SlotSet> users = decoded<SlotSet>(library_value(target_, key)))
+        describe_library_value(key, encoded(*users | moved), entries);
+    });
 
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.

@@ -12,12 +12,6 @@ using keyspace::Deposed;
 
 constexpr std::uint64_t kTokensWorthNoting = 1'000'000'000;
 
-void promise(Pairing& slot, Generation generation) {
-  if (generation <= slot.promised) return;
-  slot.promised = generation;
-  if (slot.is_source()) slot.role = Role::kStopped;
-}
-
 void follow(Pairing& slot, Generation generation, Data data) {
   promise(slot, generation);
   slot.role = Role::kStandby;
@@ -83,6 +77,12 @@ std::string_view take(Pairing& slot, const Step& step, const Scene& scene) {
 
 }  // namespace
 
+void promise(Pairing& slot, Generation generation) {
+  if (generation <= slot.promised) return;
+  slot.promised = generation;
+  if (slot.is_source()) slot.role = Role::kStopped;
+}
+
 std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) {
   const bool is_paired = slot.peer == step.peer;
   if (!is_paired && step.kind != Kind::kJoin && (step.kind != Kind::kLead || !slot.is_source()))
@@ -104,6 +104,13 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
     if (step.generation < slot.promised || is_late) return "Another promotion has overtaken this one";
     promise(slot, step.generation);
   }
+  // A new standby may have promised more in an earlier life, so the pair begins in a generation above that.
+  if (step.kind == Kind::kLead && slot.is_source() && step.generation > slot.promised) {
+    promise(slot, step.generation);
+    return take(slot, step, scene);
+  }
+  if (step.kind == Kind::kJoin && slot.is_standby() && step.generation > slot.promised)
+    slot.promised = slot.generation = step.generation;
   // B8: the tool stopped it in that generation before it saved its writes. So it has taken none since.
   if (step.kind == Kind::kTurn && slot.role == Role::kStopped &&
       (slot.generation < step.generation || QUORATE_BROKEN("B8_saved"))) {

@@ -89,6 +89,8 @@ struct Scene {
   bool is_empty = false;
 };
 
+// A source stops unless it has promised as much before.
+void promise(Pairing& slot, Generation generation);
 // Returns why the step is refused, or nothing.
 std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene);
 // The slots that the peer last followed in this cluster's present lineage. `parted` are the peer's cursors.

@@ -35,6 +35,11 @@ void RoleCheck::follow(const Pairings& stored, const SlotSet& slots) {
 }
 
 void RoleCheck::recall(const Pairing& usual, bool is_empty) {
+  // Other shards may have heard of a promotion while this one was down.
+  if (!usual.is_source() && !QUORATE_BROKEN("B11_siblings")) {
+    known_.change(known_.where([&](const Pairing& slot) { return slot.peer == usual.peer; }, unchecked()),
+                  [&](Pairing& slot) { promise(slot, usual.promised); });
+  }
   if (!recovery_) return;
   const SlotSet unpaired = known_.where([](const Pairing& slot) { return !slot.peer; }, slots_);
   recovered_ |= !unpaired.empty();

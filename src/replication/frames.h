@@ -27,8 +27,9 @@ struct Hello {
   Offset end;
   CopyId repaired_copy;  // Its id if it is told to repair itself; none if it cannot.
   Offset commit;         // It can take back only what it has applied after this.
+  bool vouches = false;  // It has run on, and is sure of its slots' role in a pair of clusters (B11).
 
-  QUORATE_FIELDS(shard, tenure, node, copy, next_copy, history, applied, end, repaired_copy, commit)
+  QUORATE_FIELDS(shard, tenure, node, copy, next_copy, history, applied, end, repaired_copy, commit, vouches)
 };
 
 // The stream goes on at `from`: the follower cuts its own there or, with `rebuild`, starts empty and takes

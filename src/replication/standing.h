@@ -15,6 +15,7 @@ struct Standing {
 
   // The tenure of the last primary that this copy followed or was, or zero if that primary had doubts.
   Tenure vouched_in;
+  Tenure seconded_in;  // The last in which it led, and a follower came with an assurance.
   Instant heard_at{};  // From a primary.
 
   // A primary neither serves these slots nor gives them away.

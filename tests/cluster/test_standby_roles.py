@@ -141,6 +141,37 @@ def test_a_failover_does_not_wait_for_the_standby(make_cluster):
         source.wait_healthy()
 
 
+def test_a_copy_that_ran_on_vouches_for_those_that_restarted(make_cluster):
+    source, standby = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    assert standby.call("ACL", "DELUSER", "quorate-standby") == 1
+    restarted = source.copies()[:2]
+    with restarted[0].connect() as client:
+        # The survivor's log should be the shortest, so that another copy takes over.
+        client.send(*[("INCR", "fares")] * 20_000)
+        source.kill(restarted)
+    source.start(restarted)
+    assert source.call("SET", "hold", "1") == "OK"
+
+
+@pytest.mark.parametrize("recovered", ["source", "standby"])
+def test_a_recovery_ignores_a_standbys_earlier_life(make_cluster, recovered):
+    cluster, other = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
+    source, standby = (cluster, other) if recovered == "source" else (other, cluster)
+    attach(standby, source)
+    source.run("unpair", source.address, "--yes")
+    force(standby)
+    standby.run("unpair", standby.address, "--yes")
+    attach(standby, source)
+    confirm(source, "SET", "hold", "1")
+    survivor = cluster.primary()
+    lost = cluster.replicas()
+    cluster.stop()
+    replace(cluster, recover_from(cluster, survivor, lost))
+    assert source.call("INCR", "hold") == 2
+    refuses_until(standby.primary(), "STANDBY")
+
+
 def test_a_copy_that_outlives_its_shard_hears_of_the_promotion(make_cluster):
     old, new = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
     attach(new, old)

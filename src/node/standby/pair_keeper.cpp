@@ -16,6 +16,7 @@ constexpr Duration kLookWhileStoppedEvery = 20ms;
 // B11: a dead standby keeps a source that has restarted from serving for no longer than this.
 constexpr Duration kLongestSilence = 20s;
 constexpr Duration kPrimaryIsQuietAfter = 600ms;
+constexpr Duration kLongestStall = 3s;
 constexpr Duration kFollowAgainAfter = 10s;
 constexpr Duration kLagWorthAnAlarm = 5s;
 constexpr std::string_view kContactName = "peer";
@@ -68,6 +69,7 @@ const node::SharedValue* PairKeeper::shared(std::string_view name) const {
 Instant PairKeeper::tick(Instant now) {
   follow_roles(now);
   if (!roles_) return look_out_for_heir(now);
+  parts_.replica.standing().heard_at = now;
   if (!peer_) return lookout_.reset(), kNever;
   look_out(now);
   if (follower_ && follower_->has_failed()) {
@@ -90,6 +92,10 @@ void PairKeeper::settle(Instant now) {
 void PairKeeper::follow_roles(Instant now) {
   follow_view();
   follow_shared_role();
+  if (roles_ && std::exchange(parts_.replica.standing().seconded_in, {}) == tenure_) {
+    roles_->stop_waiting();
+    act_on_roles();
+  }
   if (unwritten_ && may_write(now)) write_roles();
 }
 
@@ -121,10 +127,13 @@ void PairKeeper::look_out(Instant now) {
 
 // B11: a shard may be without a primary for long enough to be given up. Its next one would not know that.
 Instant PairKeeper::look_out_for_heir(Instant now) {
+  const bool stalled = now > std::exchange(idled_at_, now) + kLongestStall;
   replication::Standing& standing = parts_.replica.standing();
   const replication::View* const view = parts_.replica.view();
   if (!standing.vouched_in || view == nullptr || parts_.data.pairings().empty())
     return lookout_.reset(), kNever;
+  // A process that was stalled has not been looking out.
+  if (stalled && now > standing.heard_at + kLongestStall) return standing.vouched_in = {}, kNever;
   if (const Instant due = standing.heard_at + kPrimaryIsQuietAfter; now < due) return lookout_.reset(), due;
   const Side peer = peer_of(parts_.data.pairings(), view->slots);
   if (!peer) return kNever;

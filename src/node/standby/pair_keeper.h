@@ -93,6 +93,7 @@ class PairKeeper {
   Instant follow_at_{};
   std::optional<Lookout> lookout_;
   Instant led_since_;
+  Instant idled_at_{};  // Its last turn as a copy that does not lead.
 };
 
 }  // namespace quorate::standby

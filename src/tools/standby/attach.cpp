@@ -53,6 +53,16 @@ void await_catch_up(Region& standby, Region& source) {
   }
 }
 
+// Zero, unless a cluster that joins has promises from an earlier life, which a recovery would take for the
+// pair's.
+Generation first_generation(const Survey& standby, const Survey& source) {
+  const bool has_past = standby.any([&](const Pairing& slot) {
+    return (slot.peer != source.side || slot.peer_retired || slot.is_partial()) &&
+           slot.promised > source.highest(&Pairing::generation);
+  });
+  return has_past ? planned_generation(source, standby) : Generation();
+}
+
 }  // namespace
 
 void attach(Region& standby, Region& source, const std::filesystem::path& wanted_folder,
@@ -107,11 +117,12 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
     if (!turns) set_aside_standby(standby, folder);
     standby.take({Step::Kind::kResume, own.side, theirs.side, generation, theirs.token, theirs.lineage});
   }
-  const Step join{Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token};
+  Step join{Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token};
   // The source would stop on seeing the promotion by which that cluster went its own way.
   if (is_on_its_own) standby.take(join);
   // The source must look out for a promotion before it has a standby to promote.
-  const Survey led = source.take({Step::Kind::kLead, theirs.side, own.side});
+  const Survey led = source.take({Step::Kind::kLead, theirs.side, own.side, first_generation(own, theirs)});
+  join.generation = led.highest(&Pairing::generation);
   standby.take(join);
   drop_needless_deposed_login(source, led);
   await_catch_up(standby, source);

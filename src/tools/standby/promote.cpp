@@ -15,13 +15,6 @@ constexpr Duration kPatienceWithGoneSource = 1s;
 constexpr Duration kPatienceBeforeForce = 2 * kMostLagToBegin;  // With a hand-over that has begun.
 constexpr Duration kPatienceWithFunctions = 3 * kMostLagToBegin;
 constexpr Duration kSurveyAgainAfter = 5ms;
-// How far a planned generation is above the tokens that are known.
-constexpr std::uint64_t kPlannedMargin = 100'000'000;
-
-std::uint64_t highest_known(const Survey& survey) {
-  return std::max(
-      {survey.token, survey.highest(&Pairing::promised).value, survey.highest(&Pairing::peer_token)});
-}
 
 // The slots for which the target may lack a write of the other side's (B7).
 SlotSet lacking(const Survey& target, const Survey& other, const SlotSet& drained) {
@@ -98,8 +91,7 @@ class PlannedPromotion {
 
   void stop_and_drain(Duration patience) {
     do {
-      generation_ = generation_for(own_.side, theirs_.side,
-                                   std::max(highest_known(own_), highest_known(theirs_)) + kPlannedMargin);
+      generation_ = planned_generation(own_, theirs_);
       own_ = target_.take({Step::Kind::kStop, own_.side, theirs_.side, generation_});
       stopped_at_ = std::min(stopped_at_, os::now());
       theirs_ = other_.take({Step::Kind::kStop, theirs_.side, own_.side, generation_}, patience);

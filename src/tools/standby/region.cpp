@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMapTimeout = 1s;
 constexpr Duration kStepTimeout = 2s;
 constexpr Duration kAskPrimariesAgainAfter = 20ms;
+// How far a planned generation is above the tokens that are known.
+constexpr std::uint64_t kPlannedMargin = 100'000'000;
 
 }  // namespace
 
@@ -33,6 +35,16 @@ void Survey::add(const Report& report) {
   lag_ms = lag_ms && report.lag_ms ? std::max(lag_ms, report.lag_ms) : std::nullopt;
   if (!report.own_nodes.empty()) own_nodes = report.own_nodes;
   if (!report.peer_nodes.empty()) peer_nodes = report.peer_nodes;
+}
+
+std::uint64_t highest_known(const Survey& survey) {
+  return std::max(
+      {survey.token, survey.highest(&Pairing::promised).value, survey.highest(&Pairing::peer_token)});
+}
+
+Generation planned_generation(const Survey& target, const Survey& other) {
+  return generation_for(target.side, other.side,
+                        std::max(highest_known(target), highest_known(other)) + kPlannedMargin);
 }
 
 SlotSet diverged(const Survey& standby, const Survey& source) {

@@ -37,6 +37,8 @@ struct Survey {
   std::string trouble;  // Of a shard that lags.
 };
 
+std::uint64_t highest_known(const Survey& survey);  // Of tokens and promises.
+Generation planned_generation(const Survey& target, const Survey& other);
 // The standby's slots that do not follow the source, and will not begin to by themselves.
 SlotSet diverged(const Survey& standby, const Survey& source);
 

@@ -145,6 +145,13 @@ bool slots_that_were_moving_at_a_restart_are_checked(Pair& pair) {
   return !serves(roles) && serves(after_asking(roles, pair));
 }
 
+bool restarted_source_stops_with_its_cluster(Pair&) {
+  RoleCheck roles = first_source();
+  roles.recall({.peer = kStandbySide, .role = Pairing::Role::kStopped, .promised = Generation(100)}, false);
+  roles.stop_waiting();
+  return !serves(roles);
+}
+
 bool source_stops_before_it_can_write(Pair& pair) {
   return promote(pair, kSeize, 100) && !serves(after_asking(first_source({}, true), pair));
 }
@@ -222,6 +229,7 @@ const std::map<std::string, bool (*)(Pair&)> kStories{
     {"B9_swap", recovered_old_source_needs_a_copy},
     {"B11_start", restarted_source_asks_first},
     {"B11_incoming", slots_that_were_moving_at_a_restart_are_checked},
+    {"B11_siblings", restarted_source_stops_with_its_cluster},
     {"B11_unwritten", source_stops_before_it_can_write},
     {"B11_vouch", doubts_pass_to_the_heir},
     {"B11_patient", only_a_restarted_source_stops_waiting},
