@@ -368,3 +368,145 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
 - [held-bulletins](prototypes/held-bulletins.patch)
 - [round-cost-switches](prototypes/round-cost-switches.patch)
+- [An ACL file that Valkey had saved was refused](bug-acl-file-of-valkey.md)
+- [A shard that was added while the backup was away did not keep its log](bug-added-shard-is-not-followed.md)
+- [The restore that `recover` advised restored nothing](bug-advised-restore-restores-nothing.md)
+- [A following backup of a standby vouched for writes that it lacked](bug-backup-of-a-standby-vouches.md)
+- [A following backup stopped for good after its authority was rotated](bug-backup-stops-at-a-new-authority.md)
+- [A following backup stopped for good after its password was rotated](bug-backup-stops-at-a-new-password.md)
+- [A `BCAST` cache missed a change while its user could not read the key](bug-bcast-misses-changes-after-a-rights-change.md)
+- [A drain was called refused after it had begun](bug-begun-drain-is-refused.md)
+- [A flush, a count or a load of functions by an old map left a shard out](bug-changes-by-an-old-map.md)
+- [`CLIENT CACHING YES` was dropped or refused](bug-client-caching-choice-is-dropped.md)
+- [One BITOP stopped its shard for a minute](bug-commands-one-bitop-stops-the-shard.md)
+- [CONFIG GET with a million patterns stalled its shard](bug-config-get-stalls-the-shard.md)
+- [A feed went on after its user had lost the right to it](bug-feed-outlives-its-right.md)
+- [The marked fence could not be raised on a full Redis 7.0](bug-fence-fails-at-maxmemory.md)
+- [FENCE fell after a recovery from restored folders](bug-fence-falls-after-restored-folders.md)
+- [Folders that `cp` wrote over were served](bug-folders-put-back-in-place.md)
+- [`PUBSUB NUMSUB` counted a subscriber to notifications once for each shard](bug-gateway-counts-a-subscriber-at-each-shard.md)
+- [A gateway found no way round a blocked path, though nodes offered one](bug-gateway-detours-that-fail.md)
+- [A gateway dropped the rest of a closed client's batch](bug-gateway-drops-a-closed-batch.md)
+- [A gateway dropped a lone write whose client had closed right behind it](bug-gateway-drops-a-one-shot-write.md)
+- [A gateway ended a wait with a null of its own, and ran what was behind it](bug-gateway-ends-a-wait-with-a-null.md)
+- [A failover left a hole in the batch of a client that had closed its sending side](bug-gateway-failover-drops-a-half-closed-batch.md)
+- [A gateway forgot a read that followed a write in one request](bug-gateway-forgets-a-read-after-a-write.md)
+- [A client whose first `SUBSCRIBE` was refused never moved to a new gateway](bug-gateway-keeps-a-refused-subscriber.md)
+- [Closed clients filled a gateway's seats](bug-gateway-keeps-closed-clients.md)
+- [A large message to many subscribers took a gateway past its memory](bug-gateway-large-message-to-many-passes-its-memory.md)
+- [A gateway did not track a script's undeclared keys](bug-gateway-misses-a-scripts-undeclared-key.md)
+- [One request took a gateway past its memory](bug-gateway-one-request-passes-its-memory.md)
+- [A gateway popped a job for a consumer that had closed less than 250 ms before](bug-gateway-pops-just-after-a-close.md)
+- [A gateway's `PUBLISH` gave too low a count while a hub was slow](bug-gateway-publish-counts-too-few.md)
+- [A refused `WATCH` spoiled later transactions, or failed to stop its own](bug-gateway-refused-watch.md)
+- [A gateway ran a script that had been flushed, or had never run](bug-gateway-runs-a-flushed-script.md)
+- [A gateway ran requests that were pipelined behind one that it had refused](bug-gateway-runs-a-pipeline-behind-a-refusal.md)
+- [A write overtook a shed `DEL` of two slots](bug-gateway-shed-del-is-overtaken.md)
+- [A gateway's subscriber missed messages at a hand-over](bug-gateway-subscriber-misses-messages-at-a-hand-over.md)
+- [Subscriptions outgrew a gateway's memory](bug-gateway-subscriptions-outgrow-its-memory.md)
+- [A gateway that reached no cluster replaced one that did](bug-gateway-take-over-by-a-stray.md)
+- [A wide pattern heard one shard's notifications through a gateway](bug-gateway-wide-pattern-hears-one-shard.md)
+- [A hub repeated a message whose origin it had forgotten](bug-hub-repeats-a-forgotten-origin.md)
+- [A cut-over that woke late lifted a later one's fence](bug-late-cut-over-lifts-a-later-fence.md)
+- [A `restore --match` that woke late overwrote later writes](bug-late-match-overwrites-later-writes.md)
+- [A migration that woke late wiped a live Valkey target](bug-late-migration-wipes-a-live-target.md)
+- [A restore that woke late wiped a finished one](bug-late-restore-wipes-a-later-one.md)
+- [A logger's log was ignored after its primary restarted](bug-log-of-an-earlier-tenure-is-ignored.md)
+- [A recovery of lost voters made a live logger drop its log](bug-lost-voters-cost-a-loggers-log.md)
+- [A seeded math.random differed from Redis's](bug-lua-seeded-random-differs-from-redis.md)
+- [Similar records stopped a script](bug-lua-similar-records-stop-a-script.md)
+- [`restore --match` left no record in the history](bug-match-is-not-in-the-history.md)
+- [`restore --match` left tokens that reported undone writes](bug-match-keeps-tokens-of-undone-writes.md)
+- [`restore --match` of a large key stalled its shard](bug-match-of-a-large-key-stalls.md)
+- [`restore --match` overfilled a shard](bug-match-overfills-a-shard.md)
+- [`restore --match` refused to clear a flood](bug-match-refuses-to-clear-a-flood.md)
+- [`restore --match` served half a slot](bug-match-serves-half-a-slot.md)
+- [`restore --match` stopped halfway in an upgrade from 0.2.1](bug-match-stops-halfway-in-an-upgrade.md)
+- [`restore --match` reported success across a recovery](bug-match-succeeds-across-a-recovery.md)
+- [One command took a node past its share](bug-memory-one-command-takes-a-node-past-its-share.md)
+- [Patterns escaped client-memory](bug-memory-patterns-escape-client-memory.md)
+- [Pending entries grew a full shard](bug-memory-pending-entries-grow-a-full-shard.md)
+- [Scripts grew a full shard until it died](bug-memory-scripts-grow-a-full-shard.md)
+- [A migration deleted the only copy when its source restarted empty](bug-migration-deletes-the-only-copy.md)
+- [A replayed `ZREMRANGEBYLEX` removed other members](bug-migration-replays-a-removal-by-name.md)
+- [A migration replayed another database's writes](bug-migration-replays-another-database.md)
+- [The machine that replaced a zone's only one got no copies](bug-new-machine-of-a-lost-zone.md)
+- [A node popped for a consumer whose close had reached its machine](bug-node-pops-for-a-closed-consumer.md)
+- [A shard stayed down beside two intact copies when its nodes had stopped in turn](bug-nodes-stop-in-turn.md)
+- [A migration of 0.2.1 never got ready after an upgrade](bug-old-migration-takes-messages-for-flushes.md)
+- [One publisher's channels arrive out of order (open)](bug-one-publishers-channels-arrive-out-of-order.md)
+- [Changing a slot at once overfilled a small node, and stalled on deletions](bug-one-slot-at-once-costs-too-much.md)
+- [The slow log showed a password in a mistaken command](bug-password-in-a-mistaken-command.md)
+- [A paused gateway dropped a new subscriber's first message](bug-paused-gateway-drops-a-first-message.md)
+- [A paused restore stopped expiry and eviction](bug-paused-restore-stops-expiry.md)
+- [A pipeline overtook its refused flush](bug-pipeline-overtakes-a-refused-flush.md)
+- [A resharding overfilled a shard that was loading](bug-plan-for-an-unmeasured-shard.md)
+- [A resharding was planned on an old figure of free space](bug-plan-trusts-an-old-disk-figure.md)
+- [A pop timed out although its list was never empty](bug-pop-times-out-beside-an-offer.md)
+- [Pruning deleted the only copy of a lost shard](bug-pruning-deletes-a-lost-shards-only-copy.md)
+- [A recovery that lost nothing moved the anchor](bug-recovery-moves-the-anchor.md)
+- [`reload` reported success for a line that no longer applied](bug-reload-ignores-an-outranked-line.md)
+- [A repeat under ONCE was told that it had not run](bug-repeat-is-called-not-run.md)
+- [Repeating one `quorate user` command failed in the end](bug-repeated-rules-pile-up.md)
+- [`reshard` at a cut-off node reported success](bug-reshard-at-a-cut-off-node.md)
+- [Taking a resharding back was ignored](bug-reshard-is-not-taken-back.md)
+- [A shard that restarted from a snapshot forgot that it was followed](bug-restart-forgets-that-it-is-followed.md)
+- [A restore emptied the cluster, and then found its base pruned](bug-restore-finds-its-base-pruned.md)
+- [A missing file moved a restore back in time](bug-restore-goes-back-past-a-missing-file.md)
+- [A restore that was paused while it read its backup wiped a later one](bug-restore-is-numbered-too-late.md)
+- [A restore wiped another cluster that had taken an address](bug-restore-wipes-another-cluster.md)
+- [A logger dropped its log after a recovery](bug-returning-logger-drops-its-log.md)
+- [Rotating the nodes' password gave `default` its rights back](bug-rotation-gives-rights-back.md)
+- [A rule that began with `-h` printed the help and exited with 0](bug-rule-taken-for-help.md)
+- [A scan's cursor failed at an heir that had held another shard](bug-scan-cursor-at-an-heir.md)
+- [A power cut made a seal doubt its own folder](bug-seal-doubts-a-sound-folder.md)
+- [A following backup with a slow clock dropped its last changes](bug-slow-clock-drops-last-changes.md)
+- [A snapshot from before a cluster grew asked only its old keepers](bug-snapshot-asks-only-old-keepers.md)
+- [A snapshot counted past the beat of a silent keeper](bug-snapshot-counts-past-its-keepers.md)
+- [Two snapshots outvoted an intact copy that was slow to boot](bug-snapshots-outvote-a-slow-copy.md)
+- [A source that restarted at a new address passed for a failover](bug-source-restart-at-a-new-address.md)
+- [A confirmed `SPUBLISH` was lost while its subscriber stayed open](bug-spublish-is-lost-at-a-kill.md)
+- [A user who may not send `STALEREADS` read a standby through a gateway](bug-stale-reads-without-the-right.md)
+- [One shard that could not write stopped all the others](bug-standby-a-short-shard-stops-a-whole-promotion.md)
+- [The advised swap replaced a live source unasked](bug-standby-advised-swap-replaces-a-live-source-unasked.md)
+- [The side that was forced last could have the lower epochs](bug-standby-both-sides-forced-lowers-epochs.md)
+- [A standby counted its keys without STALEREADS](bug-standby-counts-keys-without-stalereads.md)
+- [An empty node at the lost source blocked a forced promotion](bug-standby-empty-node-at-the-lost-source-blocks-promotion.md)
+- [Reads of a hash with due fields stopped a standby](bug-standby-expired-fields-stop-the-following.md)
+- [An interrupted pairing left a source that never stopped](bug-standby-interrupted-pairing-leaves-a-source-that-never-stops.md)
+- [An interrupted turning round could not be repeated](bug-standby-interrupted-turning-cannot-be-repeated.md)
+- [One large value stopped a standby for good](bug-standby-large-value-stops-the-following-for-good.md)
+- [An old source never stopped once its heir had moved on](bug-standby-old-source-never-stops-once-its-heir-has-a-new-standby.md)
+- [One dead shard hid a promotion from the old source](bug-standby-old-source-never-stops-while-one-new-shard-is-down.md)
+- [An old source that could not write never stopped](bug-standby-old-source-with-one-copy-never-stops.md)
+- [A standby that was paired again became the source at a recovery](bug-standby-paired-again-becomes-the-source-at-a-recovery.md)
+- [A late forced promotion hit a healthy pair](bug-standby-paused-promote-forces-a-healthy-pair.md)
+- [A promotion called a diverged source its standby](bug-standby-promote-calls-a-diverged-source-its-standby.md)
+- [A promotion failed at once during a failover](bug-standby-promote-fails-during-a-failover.md)
+- [A promotion changed the code of a slot's function](bug-standby-promotion-changes-a-slots-function.md)
+- [A promotion lost a loaded script](bug-standby-promotion-loses-a-loaded-script.md)
+- [A recovered standby followed slots whose keys it lacked](bug-standby-recovered-shard-follows-slots-whose-keys-it-lacks.md)
+- [A recovery brought an old role back](bug-standby-recovered-shard-gets-its-old-role-back.md)
+- [A forced promotion hid the loss of confirmed writes](bug-standby-recovered-shard-is-promoted-without-confirmed-writes.md)
+- [A refused command changed a pair](bug-standby-refused-tools-change-a-pair.md)
+- [A tool with a slow clock broke a pair](bug-standby-repeated-with-a-slow-clock-breaks-the-pair.md)
+- [A standby's resharding forgot who had a loaded script](bug-standby-resharding-forgets-who-has-a-loaded-script.md)
+- [A standby's resharding mislaid a restore's hold](bug-standby-resharding-mislays-a-restores-hold.md)
+- [An old source served just after it restarted](bug-standby-restarted-old-source-takes-writes.md)
+- [A restarted shard served though its cluster had stopped](bug-standby-restarted-shard-serves-though-its-cluster-has-stopped.md)
+- [Restarted copies waited beside one that had run on](bug-standby-two-restarted-copies-wait-beside-one-that-ran.md)
+- [quorate up failed on a standby](bug-standby-up-fails-on-a-standby.md)
+- [WAITSTANDBY confirmed a write that was set aside](bug-standby-waitstandby-confirms-a-discarded-write.md)
+- [WAITSTANDBY gave 0 for good after a resharding](bug-standby-waitstandby-gives-0-for-good-after-a-resharding.md)
+- [A subscriber and a cache were deaf behind a frozen or cut relay](bug-subscriber-and-cache-are-deaf-behind-a-relay.md)
+- [A gateway's subscriber stayed open while its nodes were frozen](bug-subscriber-is-deaf-while-its-shard-is-frozen.md)
+- [A subscriber stayed open and deaf for over 8 s](bug-subscriber-stays-deaf-after-a-late-frame.md)
+- [Subscribers at an old source stayed open after a promotion](bug-subscribers-go-deaf-after-a-promotion.md)
+- [A failover of a Valkey target hid a stray write](bug-target-failover-hides-a-stray-write.md)
+- [A restart of a Valkey target hid stray writes](bug-target-restart-hides-stray-writes.md)
+- [Unfinished TLS records passed the memory budget](bug-tls-unfinished-records-pass-the-memory-budget.md)
+- [`--until` took a local time for UTC](bug-until-ignores-a-posix-zone.md)
+- [A shard retired though a new goal named it, and `reshard` then hung](bug-wanted-shard-retires.md)
+- [A consumer that found nothing failed a watch](bug-watch-and-an-idle-consumer.md)
+- [Why three tests had errors at 2,000 requests a second](fixed-rate-timeouts.md)
+- [The logger drill fills its shard in one burst again](logger-drills-filler.md)

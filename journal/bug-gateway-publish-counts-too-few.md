@@ -4,6 +4,6 @@ This was a known issue, which a test had met on a slow machine. A model tester f
 
 **Cause.** The gateway gave up on the hub's count after 200 ms, although the message's own reply waits for that hub for longer.
 
-**Fix.** It waits for the count for 6 s, as long as a node waits for a hub. That costs nothing, since the reply waited anyway. The count can still be low while the hub's shard changes its primary.
+**Fix.** It waits for the count for 1 s. A first version waited for 6 s, on the wrong guess that the reply always waits for the hub anyway. `test_publish_does_not_wait_long_for_a_silent_hubs_count` then failed. The count can still be low if the hub is silent for longer, or changes its primary.
 
 **Tests.** `test_a_publish_counts_the_subscribers_of_a_slow_hub` fails on 0.3.0, and the test of a take-over has its plain channel again.

@@ -123,6 +123,9 @@ def load(make_cluster, folder):
             limit = int(os.environ.get("QUORATE_TEST_RATE", 0))
             if 0 < limit < options.get("rate", Bench.RATE) and "duration" not in options:
                 options |= {"rate": 0, "connections": 6}
+            if limit and options.get("rate") != 0:
+                # Under ThreadSanitizer replies can take over 12 ms, and the load would then queue in its own process.
+                options = {"pipeline": 8} | options
             bench = Bench([node.address for node in cluster.awake()[:3]], folder, cluster.env, **options)
             cleanup.callback(bench.close)
             bench.wait_running()

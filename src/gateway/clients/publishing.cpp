@@ -84,8 +84,8 @@ void publish(Call& call) {
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return call.send(message);
   Command& count = call.aside(hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
-  // From the third level on, the message's own reply waits for that hub too.
-  if (call.parts.dialler.level >= kThirdProtocolLevel) count.hasty_wait = kLongestDelivery;
+  // From the third level on, the message's own reply may wait for that hub too.
+  if (call.parts.dialler.level >= kThirdProtocolLevel) count.hasty_wait = kLongestQueue;
   call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
     parts[0].starts_with(':') && parts[1].starts_with(':')
         ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))
