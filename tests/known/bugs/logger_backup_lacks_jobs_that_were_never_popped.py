@@ -6,20 +6,8 @@ import binascii
 import os
 import time
 
-from storage_kit import (
-    CONTROL,
-    C,
-    Machines,
-    at,
-    end,
-    fleet,
-    logger_of,
-    reply,
-    shards,
-    slow_full_copies,
-    tool,
-    until,
-)
+from kit import CONTROL, C, end, fleet, reply, shards, tool, until
+from storage_kit import Machines, at, logger_of, slow_full_copies
 
 ports = list(range(9000, 9011))
 with Machines() as f:

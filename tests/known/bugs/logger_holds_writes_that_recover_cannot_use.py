@@ -6,20 +6,8 @@ import binascii
 import os
 import time
 
-from storage_kit import (
-    CONTROL,
-    C,
-    Error,
-    Machines,
-    at,
-    end,
-    fleet,
-    reply,
-    shards,
-    slow_full_copies,
-    tool,
-    until,
-)
+from kit import CONTROL, C, Error, end, fleet, reply, shards, tool, until
+from storage_kit import Machines, at, slow_full_copies
 
 ports = list(range(9000, 9011))
 with Machines() as f:

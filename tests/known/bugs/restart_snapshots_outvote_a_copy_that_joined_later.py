@@ -5,7 +5,8 @@ With --control the former spare boots with the others."""
 
 import time
 
-from storage_kit import CONTROL, Error, Machines, at, end, reply, shards, tool, until
+from kit import CONTROL, Error, end, reply, shards, tool, until
+from storage_kit import Machines, at
 
 ports = list(range(9000, 9004))
 with Machines() as f:
