@@ -6,7 +6,8 @@ import binascii
 import os
 import time
 
-from kit import CONTROL, C, end, fleet, reply, shards, tool, until
+import kit
+from kit import CONTROL, C, end, reply, shards, tool, until
 from storage_kit import Machines, at, logger_of, slow_full_copies
 
 ports = list(range(9000, 9011))
@@ -29,14 +30,14 @@ with Machines() as f:
         assert CONTROL or c("LPOP", "{t}jobs") == f"old-{i}"
     time.sleep(2)
     f.kill([primary, logger], power=True)
-    fleet.heal()
+    kit.heal()
     f.start(replicas)
     time.sleep(5)
     assert tool("recover", at(seed), "--yes", "--gone", f"h{primary}")[0] == 0
     f.start([logger])
     assert until(lambda: "overruled" in tool("status", at(seed))[1], 15)
     (backup,) = (f.root / str(logger)).glob("overruled-*-log")
-    with fleet.cluster(shards=1, replicas=0, port=9100):
+    with kit.cluster(shards=1, replicas=0, port=9100):
         assert tool("restore", at(9100), backup)[0] == 0
         jobs = reply(9100, "LRANGE", "{t}jobs", 0, -1)
 end(len(jobs) == 50, f"the restored backup has {len(jobs)} of the 50 acknowledged jobs that nobody popped")

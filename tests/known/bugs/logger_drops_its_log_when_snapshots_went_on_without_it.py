@@ -6,7 +6,8 @@ import binascii
 import os
 import time
 
-from kit import CONTROL, C, Error, end, fleet, reply, shards, tool, until
+import kit
+from kit import CONTROL, C, Error, end, reply, shards, tool, until
 from storage_kit import Machines, at, logger_of, slow_full_copies
 
 ports = list(range(9000, 9011))
@@ -34,7 +35,7 @@ with Machines(flags=["--restart-wait=3s"]) as f:
     time.sleep(3)
     assert logger_of(primary) == logger
     f.power_cut(list(f.procs))
-    fleet.heal()
+    kit.heal()
     older = [p for p in ports if p != logger]
     for p in older:
         f.put_back(p, "old")

@@ -6,7 +6,8 @@ import binascii
 import os
 import time
 
-from kit import CONTROL, C, Error, end, fleet, reply, shards, tool, until
+import kit
+from kit import CONTROL, C, Error, end, reply, shards, tool, until
 from storage_kit import Machines, at, slow_full_copies
 
 ports = list(range(9000, 9011))
@@ -27,7 +28,7 @@ with Machines() as f:
         if time.time() < limit and reply(primary, "SET", f"{{t}}hold:{i}", i) == "OK":
             acknowledged.append(i)
     f.kill([primary], power=True)
-    fleet.heal()
+    kit.heal()
     if CONTROL:
         f.start(replicas)
 
