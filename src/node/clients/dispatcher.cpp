@@ -313,7 +313,10 @@ void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   // A gateway reports those that it passes on.
   if (verdict.reason == Reason::kOverloaded && !client.gateway)
     ++stats_.requests_shed[std::string(client.user_name())];
-  const bool may_repeat = verdict.reason != Reason::kMoved && repeats_.note(client, offer.request, now_);
+  // A gateway sends a shed ONCE again, and must know it for shedding in order to hold back.
+  const bool comes_again =
+      verdict.reason == Reason::kMoved || (verdict.reason == Reason::kOverloaded && client.gateway);
+  const bool may_repeat = !comes_again && repeats_.note(client, offer.request, now_);
   write_refusal(client, {verdict.reason, offer.need.slot}, may_repeat);
   executor_.refused(client, offer.request);
   apply_reply_mode(client, mark);
