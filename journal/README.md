@@ -510,3 +510,5 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [A consumer that found nothing failed a watch](bug-watch-and-an-idle-consumer.md)
 - [Why three tests had errors at 2,000 requests a second](fixed-rate-timeouts.md)
 - [The logger drill fills its shard in one burst again](logger-drills-filler.md)
+- [A burst of large writes made a healthy primary hand over](bug-burst-hands-a-shard-over.md)
+- [A gateway sent a shed repeat again and again for 30 s](bug-shed-repeat-is-resent-for-long.md)

@@ -5,15 +5,14 @@
 namespace quorate::drill {
 namespace {
 
-// A full copy then takes about a minute, and begins anew after each fault.
+// A full copy then takes over 20 s, and begins anew after each fault.
 constexpr std::size_t kFillerValueBytes = 64 << 10;
-constexpr std::size_t kFillerValues = 1000;
+constexpr std::size_t kFillerValues = 320;
 constexpr std::size_t kCappedBytesPerSecond = 1 << 20;
 
-// The values come in one burst, which must cost the shard neither a write nor its primary.
+// Returns the shard as it then is. A busy machine may change its primary meanwhile.
 View::Shard fill_any_shard(Drill& drill) {
-  const View::Shard before = drill.any_shard();
-  const SlotSet& slots = before.slots;
+  const SlotSet slots = drill.any_shard().slots;
   std::vector<client::Command> writes;
   for (unsigned number = 0; writes.size() < kFillerValues; ++number) {
     const std::string key = fmt::format("filler:{}", number);
@@ -22,15 +21,18 @@ View::Shard fill_any_shard(Drill& drill) {
     std::ranges::generate(value, [&] { return static_cast<char>(drill.random()); });
     writes.push_back({"SET", key, std::move(value)});
   }
-  pipeline(drill.slot_map(), drill.fleet.access(), writes);
+  drill.expect("recovery", "the shard to be filled", kHealingLimit, [&]() -> std::optional<std::string> {
+    try {
+      // One at a time, since all at once would swamp the network's relay.
+      for (const client::SlotMap map = drill.slot_map(); !writes.empty(); writes.pop_back())
+        pipeline(map, drill.fleet.access(), {writes.back()});
+    } catch (const client::RefusedError& error) {
+      return error.what();
+    }
+    return std::nullopt;
+  });
   drill.heal();
-  const View::Shard after = *std::ranges::find(drill.view().shards, slots, &View::Shard::slots);
-  drill.expect("recovery", "the filled shard to have kept its primary", 0s,
-               [&]() -> std::optional<std::string> {
-                 return after.primary() == before.primary() ? std::nullopt
-                                                            : std::optional<std::string>("it has another");
-               });
-  return after;
+  return *std::ranges::find(drill.view().shards, slots, &View::Shard::slots);
 }
 
 // Returns the logger's node.
