@@ -58,7 +58,7 @@ STORY(OpenBugs, ARackThatIsCutOffMachineByMachineCostsNoHealthyCopy) {
 }
 
 STORY(OpenBugs, ANetworkPastItsLimitFailsOverInTime) {
-  const Aftermath aftermath = lose_a_rack({.nodes = 210, .capacity = {700, 1000}, .latency = 20ms});
+  const Aftermath aftermath = lose_a_rack({.nodes = 210, .capacity = {400, 1000}, .latency = 20ms});
   expect_failure(aftermath.outage < 10s && aftermath.shards_down == 0, aftermath.summary());
 }
 

@@ -26,9 +26,12 @@ inline Plan with_slow_loads(Plan plan) {
   return plan;
 }
 
-// For a story of OpenBugs. A change of timing may let it pass.
+// For a story of OpenBugs, which fails once it no longer shows its bug. If the bug is fixed, the story
+// becomes an ordinary one. If only the timing has changed, the story must be mended until it shows the bug
+// again.
 inline void expect_failure(bool right, std::string_view outcome) {
-  fmt::print("{}: {}\n", right ? "passes" : "fails as expected", outcome);
+  ASSERT_FALSE(right) << "The story no longer shows its bug: " << outcome;
+  fmt::print("fails as expected: {}\n", outcome);
 }
 
 class Story : public World {
