@@ -199,10 +199,11 @@ inline confirm(p) {
 
 #define ASKED(r) (IN(r, forced) -> PARTS_OF(target[r]) : ALL)
 
-inline begin(side, force) {
+/* The run gets no answer from the `unseen` parts as it picks its generation. */
+inline begin(side, force, unseen) {
   d_step {
     runs < RUNS; target[runs] = side; forced = forced | (force << runs); top = 0;
-    for (i : 0 .. PARTS - 1) { top = (IN(i, ASKED(runs)) -> MAX(top, promised[i]) : top) }
+    for (i : 0 .. PARTS - 1) { top = (IN(i, ASKED(runs) & ~(unseen)) -> MAX(top, promised[i]) : top) }
     number[runs] = NEXT(top, side);
     printf("> run %d promotes side %d in generation %d, forced: %d\n", runs, side, number[runs], force);
     runs++
@@ -239,10 +240,17 @@ inline look(r, p) {
   }
 }
 
+#ifdef BREAK_B7_RESUME    /* a stopped slot resumes before all of the other side has promised */
+#define RESUMES(r, p) (role[p] == STOPPED && IN(p, ready[r]))
+#else
+#define RESUMES(r, p) (role[p] == STOPPED && IN(p, ready[r]) && SUB(PARTS_OF(1 - target[r]), stopped[r]))
+#endif
+
 #ifdef DRAFT_B7_EACH_SLOT /* a slot is taken as soon as it is ready itself */
 #define PREPARED(r, p) IN(p, ready[r])
 #else
-#define PREPARED(r, p) (IN(r, forced) -> IN(p, stopped[r]) : stopped[r] == ALL && ready[r] == PARTS_OF(target[r]))
+#define PREPARED(r, p) \
+  (IN(r, forced) -> IN(p, stopped[r]) : RESUMES(r, p) || (stopped[r] == ALL && ready[r] == PARTS_OF(target[r])))
 #endif
 
 #ifdef BREAK_B6_PROMISE
@@ -364,11 +372,19 @@ init {
   EACH(PARTS, lose_place)
   EACH(PARTS, send_receipt)
   EACH(PARTS, confirm)
-  :: begin(0, 0)
-  :: begin(1, 0)
+  :: begin(0, 0, 0)
+  :: begin(1, 0, 0)
+#if SLOTS > 1
+  :: begin(0, 0, BIT(2))
+  :: begin(1, 0, BIT(3))
+#endif
 #ifdef FORCED
-  :: begin(0, 1)
-  :: begin(1, 1)
+  :: begin(0, 1, 0)
+  :: begin(1, 1, 0)
+#if SLOTS > 1
+  :: begin(0, 1, BIT(2))
+  :: begin(1, 1, BIT(3))
+#endif
 #endif
   RUN(0)
 #if RUNS > 1

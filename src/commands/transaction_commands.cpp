@@ -154,6 +154,7 @@ void run_queued(Call& call, const Transaction& transaction) {
   parts.current.slot = transaction.slot;
   call.slot = transaction.slot.value_or(0);
   call.db.begin(call.slot, call.now_ms);
+  if (parts.current.only_looks && call.db.is_passive(transaction.slot)) call.db.hide_due_fields();
   if (!watches_hold(call, transaction)) return call.reply.null_array();
 
   parts.transactions.unwatch(call.session);

@@ -49,7 +49,7 @@ bool restore_object(Keyspace& keyspace, std::string_view key, Type type, std::st
 
 }  // namespace
 
-std::string dump(const Item& item, Allowance allowance) {
+std::string dump(const Item& item, Allowance allowance, std::optional<UnixMillis> live_at) {
   std::string payload;
   ByteWriter out(payload);
   const bool walked = item.boxed() && item.type() != Type::kString;
@@ -58,7 +58,16 @@ std::string dump(const Item& item, Allowance allowance) {
   out.fixed(walked ? Form::kEntry : Form::kPayload);
   if (walked) {
     EntryWriter writer(payload);
-    record_whole(item.object(), {writer, 0, "."}, allowance);
+    LargeHash live;
+    const auto* const hash = item.type() == Type::kHash ? static_cast<LargeHash*>(&item.object()) : nullptr;
+    const bool skips = live_at && hash != nullptr && hash->count_due(*live_at) != 0;
+    if (skips) {
+      hash->for_each_live(*live_at, [&](const Field& field) {
+        allowance.take(field.name.size() + field.value.size());
+        live.set(field);
+      });
+    }
+    record_whole(skips ? live : item.object(), {writer, 0, "."}, allowance);
     writer.close();
   } else if (item.type() == Type::kHash) {
     out.raw(SpelledHash(PackedHash(item.payload())).bytes());

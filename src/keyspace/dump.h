@@ -10,7 +10,8 @@
 namespace quorate::keyspace {
 
 // Throws Allowance::Exceeded if the payload does not fit.
-std::string dump(const Item& item, Allowance allowance = Allowance());
+// A hash's fields that are due before `live_at` are left out.
+std::string dump(const Item& item, Allowance allowance = Allowance(), std::optional<UnixMillis> live_at = {});
 // Whether the version and the checksum are right.
 bool is_dump(std::string_view payload);
 // Replaces the key with the value in a payload that is_dump() accepts. Returns false, having changed nothing,

@@ -25,17 +25,12 @@ void Keyspace::expire(Handle& handle, std::size_t limit) {
   if (deadline == kNoDeadline || deadline >= now_) return;
   if (hides_due_fields_ && !item.expired(now_) && item.object().has_live_part(now_)) return;
   cause_ = item.expired(now_) ? Cause::kKeyExpiry : Cause::kFieldExpiry;
-  if (item.expired(now_) || item.object().expire_parts(now_, limit, recorder(handle.key))) {
+  if (item.expired(now_) || hides_due_fields_ ||
+      item.object().expire_parts(now_, limit, recorder(handle.key))) {
     ++expired_keys_;
     erase(handle);
   }
   cause_ = Cause::kCommand;
-}
-
-void Keyspace::delete_due_fields(std::string_view key) {
-  if (!std::exchange(hides_due_fields_, false)) return;
-  open(key);
-  hides_due_fields_ = true;
 }
 
 void Keyspace::evict(Slot slot, const Item& item) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "base/check.h"
 #include "keyspace/apply.h"
 #include "keyspace/library.h"
@@ -61,9 +63,14 @@ class Translation {
       data_.holds().mirroring(Holds(), slots_).describe(applied_);
     } else if (key == Holds::kKey) {
       data_.holds().mirroring(Holds(value), slots_).describe(applied_);
+    } else if (key.starts_with(static_cast<char>(LibraryKey::kVariants))) {
+      change_variants(key.substr(1), [&](Variants& own) {
+        own.take(decoded<Variants>(value).value_or(Variants()), slots_);
+      });
     } else if (is_counted(key) && (code == kDeleteKey || !has_users(key, value))) {
       if (release(key) && code != kDeleteKey) describe_library_value(key, value, applied_);
     } else if (!key.empty() && concerns_a_key(code) && !is_shards_own(key)) {
+      if (code == kPutString && may_vary(key)) keep_for_other_users(key, value);
       if (code != kDeleteKey && has_users(key, value))
         describe_library_value(users_key(key), encoded(users_of(key) | slots_), applied_);
       EntryWriter out(applied_);
@@ -86,11 +93,30 @@ class Translation {
     return decoded<SlotSet>(library_value(data_.store(), users_key(key))).value_or(SlotSet::all());
   }
 
+  template <typename Change>
+  void change_variants(std::string_view key, Change change) {
+    Variants variants = variants_of(data_.store(), key);
+    change(variants);
+    describe_variants(data_.store(), key, variants, applied_);
+  }
+
+  // The key is about to get that value, which the source's other shards may not have.
+  void keep_for_other_users(std::string_view key, std::string_view value) {
+    change_variants(key, [&](Variants& variants) {
+      const SlotSet others = (users_of(key) & data_.served()) - slots_;
+      variants.set(variants.where(std::mem_fn(&std::string::empty), others),
+                   std::string(library_value(data_.store(), key)));
+      variants.set(variants.where([&](const std::string& each) { return each == value; }), "");
+    });
+  }
+
   // Returns whether these slots were its last users.
   bool release(std::string_view key) {
     const SlotSet left = (users_of(key) & data_.served()) - slots_;
     describe_library_value(users_key(key), left.empty() ? "" : encoded(left), applied_);
     if (left.empty()) describe_library_value(key, "", applied_);
+    change_variants(key,
+                    [&](Variants& variants) { variants.set(left.empty() ? SlotSet::all() : slots_, ""); });
     return left.empty();
   }
 
@@ -102,14 +128,18 @@ class Translation {
 
 }  // namespace
 
-std::vector<std::string> functions_in(const Store& store) {
+std::vector<std::string> functions_in(const Store& store, const SlotSet& slots) {
+  const auto varies = [&](std::string_view key) {
+    return variants_of(store, key).where(std::mem_fn(&std::string::empty), slots) != slots;
+  };
   std::vector<std::string> functions;
   store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
     if (!item->key().starts_with(static_cast<char>(LibraryKey::kFunction))) return;
     const std::string library =
         static_cast<char>(LibraryKey::kLibrary) + std::string(library_value(store, item->key()));
+    const std::size_t digits = varies(item->key()) || varies(library) ? 0 : kSha1Digits;
     functions.push_back(
-        fmt::format("{} {}", item->key().substr(1), library_value(store, library).substr(0, kSha1Digits)));
+        fmt::format("{} {}", item->key().substr(1), library_value(store, library).substr(0, digits)));
   });
   std::ranges::sort(functions);
   return functions;

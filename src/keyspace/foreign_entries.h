@@ -11,7 +11,8 @@ namespace quorate::keyspace {
 bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entries, bool replace,
                    std::string& applied);
 
-// Each function's name, a space, and the SHA-1 of its library's code. They are sorted.
-std::vector<std::string> functions_in(const Store& store);
+// Each function's name, a space, and the SHA-1 of its library's code. They are sorted. The SHA-1 is left out
+// if one of those slots has other code.
+std::vector<std::string> functions_in(const Store& store, const SlotSet& slots);
 
 }  // namespace quorate::keyspace

@@ -193,6 +193,7 @@ const Item* Keyspace::random_item() {
     cursor = scan(cursor,
                   [&](const Item& item) { item.expired(now_) ? due.push_back(&item) : void(found = &item); });
   } while (found == nullptr && cursor != 0);
+  if (hides_due_fields_) return found;  // Their deletion would only be rolled back.
   for (const Item* item : due) expire(*item);
   return found;
 }

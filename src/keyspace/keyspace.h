@@ -49,8 +49,6 @@ class Keyspace final : public replication::Dataset {
   std::optional<UnixMillis> hides_fields_due_before() const {
     return hides_due_fields_ ? std::optional(now_) : std::nullopt;
   }
-  // For a command that cannot skip them.
-  void delete_due_fields(std::string_view key);
   // The entries recorded since begin(), valid until the next. A read can record one too, by expiring a key.
   std::string_view end() { return recorded() ? close_entries() : std::string_view(); }
   bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }

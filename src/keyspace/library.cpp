@@ -1,5 +1,6 @@
 #include "keyspace/library.h"
 
+#include <functional>
 #include <map>
 
 #include "keyspace/apply.h"
@@ -39,6 +40,8 @@ class Import final : public replication::LibraryImport {
         describe_library_value(key, encoded(*users | moved), entries);
     });
 
+    keep_functions(moved, entries);
+
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.
     source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
@@ -62,6 +65,23 @@ class Import final : public replication::LibraryImport {
  private:
   const Item* find(std::string_view key) const { return target_.locate(kLibrarySlot, key).item; }
 
+  // A standby's slots have their source's code, wherever they move here. Other slots take the target's.
+  void keep_functions(const SlotSet& moved, std::string& entries) const {
+    const SlotSet following =
+        pairings_from(library_value(source_, kPairingsKey)).where(std::mem_fn(&Pairing::is_standby), moved);
+    if (following.empty()) return describe_variants_like(target_, moved, {}, entries);
+    source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+      if (!may_vary(item->key())) return;
+      const std::string_view theirs = library_value(source_, item->key()),
+                             own = library_value(target_, item->key());
+      Variants variants = variants_of(target_, item->key());
+      variants.take(variants_of(source_, item->key()), moved);
+      if (!own.empty() && own != theirs)
+        variants.set(variants.where(std::mem_fn(&std::string::empty), moved), std::string(theirs));
+      describe_variants(target_, item->key(), variants, entries);
+    });
+  }
+
   // One that could be evicted does not stand in for one that was loaded.
   bool lacks_script(const Item& script) const {
     const Item* const own = find(script.key());
@@ -84,7 +104,36 @@ class Import final : public replication::LibraryImport {
 
 bool is_shards_own(std::string_view key) {
   return key == Holds::kKey || key == kPairingsKey || key == kCursorsKey || key == kClaimsKey ||
-         key.starts_with(static_cast<char>(LibraryKey::kUsers));
+         key.starts_with(static_cast<char>(LibraryKey::kUsers)) ||
+         key.starts_with(static_cast<char>(LibraryKey::kVariants));
+}
+
+bool may_vary(std::string_view key) {
+  return key.starts_with(static_cast<char>(LibraryKey::kLibrary)) ||
+         key.starts_with(static_cast<char>(LibraryKey::kFunction));
+}
+
+std::string variants_key(std::string_view key) { return key_for(LibraryKey::kVariants, key); }
+
+Variants variants_of(const Store& store, std::string_view key) {
+  const std::string_view value = library_value(store, variants_key(key));
+  return value.empty() ? Variants() : decoded<Variants>(value).value_or(Variants());
+}
+
+void describe_variants(const Store& store, std::string_view key, const Variants& variants,
+                       std::string& entries) {
+  if (variants != variants_of(store, key))
+    describe_library_value(variants_key(key), variants.empty() ? "" : encoded(variants), entries);
+}
+
+void describe_variants_like(const Store& store, const SlotSet& slots, const SlotSet& model,
+                            std::string& entries) {
+  store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+    if (!item->key().starts_with(static_cast<char>(LibraryKey::kVariants))) return;
+    Variants variants = variants_of(store, item->key().substr(1));
+    variants.set(slots, model.empty() ? "" : variants.at(model.ranges().front().first));
+    describe_variants(store, item->key().substr(1), variants, entries);
+  });
 }
 
 std::string_view library_value(const Store& store, std::string_view key) {

@@ -1,6 +1,7 @@
 // The layout of the library slot, whose keys and string values are a file format, and how a move merges two.
 #pragma once
 
+#include "base/slot_table.h"
 #include "keyspace/store.h"
 #include "replication/dataset.h"
 
@@ -13,6 +14,7 @@ enum class LibraryKey : char {
   kFunction = 'f',  // By lower-case name: the name of its library.
   kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
   kUsers = 'o',  // By one of the last three keys: a standby's slots whose shards at the source have that key.
+  kVariants = 'v',  // By the key of a library or a function: its Variants.
   // 'r' alone is the list of holds.h, and 'p' and 'q' are the tables of pairing.h.
 };
 
@@ -29,8 +31,22 @@ bool is_shards_own(std::string_view key);
 std::string_view library_value(const Store& store, std::string_view key);
 void describe_library_value(std::string_view key, std::string_view value, std::string& entries);
 
+// Shards of a source may differ in a function, and share one shard of the standby. The key then has the
+// latest value, and this table has the value for each slot that had another. Any change of the key here ends
+// the table.
+using Variants = SlotTable<std::string>;
+bool may_vary(std::string_view key);
+std::string variants_key(std::string_view key);
+Variants variants_of(const Store& store, std::string_view key);
+// Appends nothing if the store has just those.
+void describe_variants(const Store& store, std::string_view key, const Variants& variants,
+                       std::string& entries);
+// Gives `slots` the values of the first slot of `model`, or the latest values if that is empty.
+void describe_variants_like(const Store& store, const SlotSet& slots, const SlotSet& model,
+                            std::string& entries);
+
 // The target gets the scripts that it lacks, each library that shares no name with what it has or had, and
-// the pairings, cursors and holds of migrations of the slots that move.
+// the pairings, cursors, variants and holds of migrations of the slots that move.
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target);
 
 }  // namespace quorate::keyspace

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/testing.h"
 #include "keyspace/foreign_entries.h"
+#include "keyspace/library.h"
 
 namespace quorate::standby {
 namespace {
@@ -80,6 +81,7 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
                             const Address& sender) {
   // The feed goes on after the copy that was refused, until the halt ends this Mirror.
   if (!halting_.empty()) return Taken::kWell;
+  if (batch.cursor && !replaces) follow_move(batch.slots, batch.cursor->place.shard);
   if (!keyspace::apply_foreign(data_, batch.slots, entries, replaces, group_)) return Taken::kUnreadable;
   unemptied_ = unemptied_ - batch.slots;
   if (!batch.cursor) return Taken::kWell;
@@ -93,6 +95,19 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
   return Taken::kWell;
 }
 
+// Slots that have moved at the source run the functions of their new shard.
+void Mirror::follow_move(const SlotSet& slots, ShardId shard) {
+  const SlotSet moved =
+      cursors_.where([&](const auto& cursor) { return cursor && cursor->place.shard != shard; }, slots);
+  if (moved.empty()) return;
+  const SlotSet there =
+      cursors_.where([&](const auto& cursor) { return cursor && cursor->place.shard == shard; });
+  std::string entries;
+  keyspace::describe_variants_like(data_.store(), moved, there, entries);
+  QUORATE_CHECK(data_.apply(entries));
+  group_ += entries;
+}
+
 bool Mirror::lost(const SlotSet& slots) {
   const bool were_followed = !(slots - unemptied_ - staged_.slots).empty();
   unasked_ = unasked_ | slots;
@@ -104,6 +119,13 @@ bool Mirror::lost(const SlotSet& slots) {
   }
   std::swap(staged_, rest);
   return were_followed;
+}
+
+// The later half of the slots may be another shard's.
+void Mirror::put_off(const SlotSet& slots) {
+  const auto [first, last] = slots.ranges().front();
+  stage_from_ = ((first + last) / 2 + 1) % kSlotCount;
+  lost(slots);
 }
 
 std::vector<SlotSet> Mirror::begin_copies() {
@@ -125,7 +147,8 @@ std::vector<SlotSet> Mirror::begin_copies() {
 
 SlotSet Mirror::next_to_stage() const {
   const std::size_t key_bytes = keyspace::Keyspace::used_bytes() / (data_.counts().keys + 1);
-  const auto [first, limit] = unasked_.ranges().front();
+  const SlotSet ahead = unasked_ & SlotSet(stage_from_, kSlotCount - 1);
+  const auto [first, limit] = (ahead.empty() ? unasked_ : ahead).ranges().front();
   Slot last = first;
   for (std::size_t keys = data_.count(first); last < limit && last + 1U < first + most_staged_slots_;
        ++last) {

@@ -40,6 +40,9 @@ class Mirror {
   bool lost(const SlotSet& slots);
   bool needs_copies() const { return !unasked_.empty(); }
   std::vector<SlotSet> begin_copies();
+  // One copy is staged at a time, so one whose source does not answer must let the others go first.
+  const SlotSet& staged() const { return staged_.slots; }
+  void put_off(const SlotSet& slots);
 
   // Returns what it has applied since the last call, as one group for this shard's stream, or else nothing.
   // `incoming` are the slots of a move that is arriving. The group is valid until written(), which must
@@ -60,6 +63,7 @@ class Mirror {
 
   Taken stage(const feed::Batch& batch, const Address& sender);
   Taken apply(const feed::Batch& batch, std::string_view entries, bool replaces, const Address& sender);
+  void follow_move(const SlotSet& slots, ShardId shard);
   SlotSet not_to_replace(const SlotSet& slots, feed::Lineage copied) const;
   SlotSet next_to_stage() const;
   void describe_tables(const SlotSet& incoming);
@@ -74,6 +78,7 @@ class Mirror {
   SlotSet unemptied_;  // Their first copy has been asked for, and none of it has come.
   Staged staged_;
   std::size_t most_staged_slots_;
+  Slot stage_from_ = 0;
 
   std::string group_{kGroupOpening};  // Applied, and not yet in the stream.
   bool advanced_ = false;

@@ -39,6 +39,8 @@ struct Pairing {
   bool is_standby() const { return role == Role::kStandby; }
   bool heeds_peer() const { return peer && !peer_retired; }
   bool is_partial() const { return data == Data::kPartial; }
+  // Whether its peer may not know of a forced promotion. A pairing that 0.3.0 has stored shows that too.
+  bool has_rival() const { return !rival_gone && !is_standby() && generation > handed; }
   // What FENCE gives. A promoted slot counts ballots, so that no recovery can raise its tokens by 10^12.
   std::uint64_t token(Epoch epoch, std::uint64_t ballot_number) const {
     return lift == 0 ? epoch.value : lift + ballot_number;
@@ -57,13 +59,13 @@ struct Pairing {
   feed::Lineage accepted;  // An operator has set its data aside, so a copy from this lineage may replace it.
   bool peer_retired = false;    // By quorate unpair. Any other step undoes that.
   feed::Lineage checked_after;  // The last recovery after which its role was checked (B11).
-  bool behind = false;     // A standby's. It was recovered, and may lack confirmed writes until it is copied.
-  Generation replaced;     // What it had promised when it last gave its data up for its peer's (B13).
-  bool has_rival = false;  // It was promoted by force, and has not seen its peer stop since.
+  bool behind = false;  // A standby's. It was recovered, and may lack confirmed writes until it is copied.
+  Generation replaced;  // What it had promised when it last gave its data up for its peer's (B13).
+  bool rival_gone = false;  // Its peer has stopped, or been replaced, since its last promotion.
   std::vector<Deposed> deposed;
 
   QUORATE_FIELDS(peer, role, data, promised, generation, handed, handed_at, lift, peer_token, halted,
-                 accepted, peer_retired, checked_after, behind, replaced, has_rival, deposed)
+                 accepted, peer_retired, checked_after, behind, replaced, rival_gone, deposed)
   friend bool operator==(const Pairing&, const Pairing&) = default;
 };
 

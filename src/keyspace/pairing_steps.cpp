@@ -18,7 +18,7 @@ void follow(Pairing& slot, Generation generation, Data data) {
   slot.generation = generation;
   slot.data = data;
   slot.halted = false;
-  slot.has_rival = false;
+  slot.rival_gone = true;
 }
 
 void give_up_data(Pairing& slot, const Step& step) {
@@ -39,8 +39,8 @@ void lead_again(Pairing& slot, Generation generation) {
 
 // B14: a rival must still be able to learn of the promotion.
 void change_peer(Pairing& slot, Side peer) {
-  if (std::exchange(slot.has_rival, false) && !QUORATE_BROKEN("B14_heir"))
-    slot.deposed.push_back({slot.peer, slot.generation});
+  if (slot.has_rival() && !QUORATE_BROKEN("B14_heir")) slot.deposed.push_back({slot.peer, slot.generation});
+  slot.rival_gone = true;
   std::erase_if(slot.deposed, [&](const Deposed& each) { return each.side == peer; });
   slot.handed = {};
   slot.peer = peer;
@@ -68,7 +68,7 @@ std::string_view take(Pairing& slot, const Step& step, const Scene& scene) {
   slot.role = Role::kSource;
   slot.data = Data::kPlaced;
   slot.halted = slot.behind = false;
-  slot.has_rival = step.kind == Kind::kSeize;
+  slot.rival_gone = step.kind != Kind::kSeize;
   slot.generation = step.generation;
   slot.lift =
       std::max(slot.token(scene.epoch, scene.ballot_number), step.generation.value) - scene.ballot_number;
@@ -87,6 +87,10 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
   const bool is_paired = slot.peer == step.peer;
   if (!is_paired && step.kind != Kind::kJoin && (step.kind != Kind::kLead || !slot.is_source()))
     return "This cluster is not paired with that one";
+  if (!is_paired && slot.heeds_peer() && step.known_peers &&
+      std::ranges::count(*step.known_peers, slot.peer) == 0)
+    return "This cluster has been paired with another meanwhile. Run quorate standby again for the pair that "
+           "you want";
   const bool joins = step.kind == Kind::kJoin && (!is_paired || slot.peer_retired);
   if (joins && !scene.is_empty) return "A new standby must be empty";
   if (!is_paired) change_peer(slot, step.peer);
@@ -138,7 +142,7 @@ void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side,
     pairings.change(paired, [&](Pairing& own) { promise(own, generation_against(theirs, side)); });
     if (theirs.peer != side) continue;
     pairings.change(paired, [&](Pairing& own) {
-      if (theirs.promised >= own.generation) own.has_rival = false;
+      if (own.has_rival() && theirs.promised >= own.generation) own.rival_gone = true;
       if (peer.token > own.peer_token + kTokensWorthNoting) own.peer_token = peer.token;
     });
     const auto has_handed_over = [&](const Pairing& own) {
@@ -163,7 +167,7 @@ Pairing paired_again(const Pairing& usual, bool is_empty) {
           .halted = usual.is_standby() && !is_empty,
           .peer_retired = usual.peer_retired,
           .replaced = usual.replaced,
-          .has_rival = usual.has_rival,
+          .rival_gone = !usual.has_rival(),
           .deposed = usual.deposed};
 }
 
@@ -174,7 +178,7 @@ void catch_up_with_cluster(Pairing& slot, const Pairing& usual, bool is_empty) {
   promise(slot, usual.promised);
   slot.peer_retired = usual.peer_retired && slot.is_source();
   slot.replaced = std::max(slot.replaced, usual.replaced);
-  slot.has_rival = usual.has_rival;
+  slot.rival_gone = !usual.has_rival();
   slot.deposed = usual.deposed;
 }
 

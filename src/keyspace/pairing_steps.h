@@ -45,8 +45,9 @@ struct Step {
   std::uint64_t peer_token = 0;
   feed::Lineage peer_lineage;       // For kTurn and kResume.
   std::optional<Generation> after;  // For kStop: the highest promise that the tool has reckoned with.
+  std::optional<std::vector<Side>> known_peers;  // For kLead and kJoin: it may replace no other peer.
 
-  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage, after)
+  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage, after, known_peers)
   bool valid() const { return kind <= Kind::kRetire && peer && peer != own; }
 };
 
@@ -67,9 +68,11 @@ struct Report {
   std::vector<Address> own_nodes;  // By which to reach this cluster. Only the primary of slot 0 lists them.
   SlotSet unchecked;               // A source's that are not served until the other side answers (B11).
   std::optional<std::vector<std::string>> functions;  // As functions_in gives them. Only a tool gets them.
+  std::uint64_t micros = 0;                           // The cluster's time.
+  SlotSet half_done;                                  // A restore or a migration holds them.
 
   QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble,
-                 lineage, own_nodes, unchecked, functions)
+                 lineage, own_nodes, unchecked, functions, micros, half_done)
 };
 
 // The standby has committed these slots' changes up to the cursor (B4).

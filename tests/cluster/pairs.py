@@ -3,6 +3,7 @@
 from harness import wait_until
 
 FOREVER = 60_000
+LEAD, STOP = 1, 2
 UNCHECKED = "TRYAGAIN This source has yet to hear"
 
 
@@ -42,3 +43,21 @@ def leave_one_copy(cluster):
         lose_a_replica(cluster, shard)
         wait_until(lambda: (roll := cluster.status()["roll"])["live"] == len(roll["seats"]), "a whole roll")
     wait_until(lambda: "NOREPLICAS" in str(cluster.primary().call("PERSIST", cluster.key(0))), "a refusal")
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def struct(fields):
+    return varint(len(fields)) + fields
+
+
+def side_of(cluster):
+    return int(cluster.primary().call("GATEWAY", "MAP")[0], 16) >> 32 << 1 | 1
+
+
+def take_step(source, standby, kind, shard=0):
+    """Leaves a shard of the source as an interrupted tool does."""
+    step = struct(b"".join(varint(field) for field in (kind, side_of(source), side_of(standby), 100)))
+    assert source.primary(shard).call("QUORATE", "STANDBY", "STEP", step)

@@ -2,6 +2,8 @@
 
 import pytest
 from harness import wait_until
+from pairs import attach, force, side_of, varint
+from test_clocks import Clocks
 
 
 @pytest.mark.parametrize("forced_before", [False, True])
@@ -28,7 +30,24 @@ def test_a_standby_passes_the_epoch_of_a_recovery_that_it_never_heard_of(make_cl
     token = wait_until(recovered, "an epoch by the clock")
     assert token > first
     source.kill()
+    report = standby.call("QUORATE", "STANDBY", "REPORT").encode(errors="surrogateescape")
+    assert varint(side_of(standby)) in report and varint(token) not in report
     standby.nodes[0].restart()
     wait_until(lambda: standby.nodes[0].info().get("standby_role"), "the standby to lead its shard")
     standby.run("promote", standby.address, "--source-gone", "--yes")
     assert standby.call("FENCE", "a")[1] > token
+
+
+def test_the_side_forced_last_has_the_higher_epochs_though_its_tools_clock_is_slow(make_cluster, folder):
+    east, west = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(west, east)
+    east.kill()
+    force(west)
+    _, first = west.call("FENCE", "a")
+    west.kill()
+    east.start()
+    (node,) = east.nodes
+    Clocks(east, folder).set(node.rack, -600)
+    east.env = node.env  # The node runs on with its right clock.
+    force(east)
+    assert east.call("FENCE", "a")[1] > first

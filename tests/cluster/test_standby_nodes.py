@@ -146,3 +146,30 @@ def test_stale_reads_skip_due_fields_without_deleting_them(make_cluster):
         started = time.monotonic()
         assert reader.pipeline([("HMGET", "seen", 7, "lasting")] * 5000) == [[None, "1"]] * 5000
         assert time.monotonic() < started + 10
+
+
+def test_no_stale_read_passes_over_all_due_fields_each_time(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    fields = [word for name in range(50_000) for word in (name, 1)]
+    assert source.call("HSET", "{a}some", "lasting", 1)
+    with source.primary().connect(timeout=90) as writer:
+        writes = [("HSETEX", key, "PX", 5000, "FIELDS", 50_000, *fields) for key in ("{a}some", "{a}all")]
+        assert writer.pipeline([("MULTI",), *writes, ("EXEC",), ("WAITSTANDBY", FOREVER)])[-2:] == [[1, 1], 1]
+    source.kill()
+    wait_until(lambda: stale(standby.primary(), "HLEN", "{a}some") == 1, "the deadline")
+    reads = {
+        ("MULTI",): "OK",
+        ("HGET", "{a}some", "lasting"): "QUEUED",
+        ("EXEC",): ["1"],
+        ("HGET", "{a}all", 7): None,
+        ("HRANDFIELD", "{a}some"): "lasting",
+        ("HRANDFIELD", "{a}some", -2): ["lasting"] * 2,
+        ("HKEYS", "{a}some"): ["lasting"],
+        ("DUMP", "{a}some"): stale(standby.primary(), "DUMP", "{a}some"),
+    }
+    with standby.primary().connect(timeout=10) as reader:
+        assert reader.call("STALEREADS")
+        started = time.monotonic()
+        assert reader.pipeline(list(reads) * 2000) == list(reads.values()) * 2000
+        assert time.monotonic() < started + 10

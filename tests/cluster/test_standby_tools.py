@@ -8,28 +8,24 @@ import time
 
 import pytest
 from harness import QUORATE, wait_until
-from pairs import FOREVER, attach, await_problem, confirm, force, leave_one_copy, stale
-
-
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
-
-def struct(fields):
-    return varint(len(fields)) + fields
+from pairs import (
+    FOREVER,
+    STOP,
+    attach,
+    await_problem,
+    confirm,
+    force,
+    leave_one_copy,
+    stale,
+    struct,
+    take_step,
+)
 
 
 def set_contact(cluster, port):
     """With the password "old", as from a tool whose clock is ten minutes ahead."""
     contact = struct(b"\x01" + struct(b"\x09127.0.0.1" + varint(port)) + b"\x03old")
     assert cluster.call("QUORATE", "STANDBY", "CONTACT", int((time.time() + 600) * 1e6), contact) == "OK"
-
-
-def stop(source, standby):
-    """Leaves the source as an interrupted promotion does."""
-    sides = [int(side.primary().call("GATEWAY", "MAP")[0], 16) >> 32 << 1 | 1 for side in (source, standby)]
-    step = struct(b"".join(varint(field) for field in (2, *sides, 100)))
-    assert source.call("QUORATE", "STANDBY", "STEP", step)
 
 
 def test_a_login_that_may_not_change_users_changes_nothing(make_cluster, folder):
@@ -165,7 +161,7 @@ def test_a_planned_promotion_waits_for_the_last_changes(make_cluster, broken):
     await_problem(standby, "has paused following")
     assert source.call("SET", "last", "1")
     # A source that has stopped always counts as close, so the tool begins though the standby lags.
-    stop(source, standby)
+    take_step(source, standby, STOP)
     command = [QUORATE + "_broken" if broken else standby.program, "promote", standby.address]
     with subprocess.Popen(command, env=os.environ | {"BROKEN_RULES": broken}) as promotion:
         standby.primary().wait_logged("promoted this cluster" if broken else "prepared this cluster")
@@ -212,14 +208,18 @@ def test_a_shard_that_cannot_write_leaves_the_others_a_source(make_cluster, shor
     assert cluster.call("INCR", cluster.key(1)) == 1
 
 
-def test_turning_round_can_be_repeated_in_the_same_folder(make_cluster, folder):
+@pytest.mark.parametrize("backup", ["unfinished", "finished"])
+def test_turning_round_can_be_repeated_in_the_same_folder(make_cluster, folder, backup):
     old, new = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
     attach(new, old)
     old.kill()
     force(new)
     old.start()
-    (folder / "aside").mkdir()
-    (folder / "aside" / "shard-0.entries").write_text("unfinished")
+    if backup == "finished":
+        new.run("backup", new.address, folder / "aside")
+    else:
+        (folder / "aside").mkdir()
+        (folder / "aside" / "shard-0.entries").write_text("unfinished")
     assert "aside/try-2" in attach(old, new, "--set-aside", folder / "aside").stdout
 
 

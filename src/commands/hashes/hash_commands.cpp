@@ -96,7 +96,6 @@ void random_field(Call& call, Hash& hash) {
 }
 
 void hrandfield(Call& call) {
-  call.db.delete_due_fields(call[1]);
   if (call.size() == 2) return on_hash<random_field>(call);
   const auto sample = Sample::parse(call, "withvalues");
   if (!sample) return;

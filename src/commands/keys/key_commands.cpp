@@ -110,11 +110,10 @@ void move(Call& call) {
 }
 
 void dump(Call& call) {
-  call.db.delete_due_fields(call[1]);
   const Item* item = call.db.find(call[1]);
-  item == nullptr
-      ? call.reply.null()
-      : call.reply.bulk(keyspace::dump(*item, Allowance(call.executor.options().room_for_request)));
+  if (item == nullptr) return call.reply.null();
+  call.reply.bulk(keyspace::dump(*item, Allowance(call.executor.options().room_for_request),
+                                 call.db.hides_fields_due_before()));
 }
 
 void rdbdump(Call& call) try {

@@ -34,13 +34,15 @@ void load(Call& call) {
 void fcall(Call& call) {
   const LibrarySlot slot(call.db);
   const std::string name = lower(call[1].substr(0, 1024));
-  const auto library_name = slot.get(Kind::kFunction, name);
-  const auto stored = library_name ? slot.get(Kind::kLibrary, *library_name) : std::nullopt;
+  std::string other_name, other_library;
+  const auto library_name = slot.get_for(call.slot, Kind::kFunction, name, other_name);
+  const auto stored =
+      library_name ? slot.get_for(call.slot, Kind::kLibrary, *library_name, other_library) : std::nullopt;
   const std::string id = std::string(stored.value_or("").substr(0, kShaSize)) + name;
   bool& refused = call.executor.parts().current.refused;
   refused = true;
   if (stored && lua::Engine::of(call).find(id) == nullptr) {
-    const auto library = stored_library(call, *library_name);
+    const auto library = library_from(*stored);
     if (library && !compile(call, library->code)) return;
   }
   lua::Engine* engine = call.executor.parts().lua.get();

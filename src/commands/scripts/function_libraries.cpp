@@ -63,9 +63,13 @@ std::optional<std::string> conflict(const Call& call, const std::vector<Library>
 
 }  // namespace
 
+std::optional<Library> library_from(std::string_view stored) {
+  return stored.size() > kShaSize ? decoded<Library>(stored.substr(kShaSize)) : std::nullopt;
+}
+
 std::optional<Library> stored_library(const Call& call, std::string_view name) {
   const auto stored = LibrarySlot(call.db).get(Kind::kLibrary, name);
-  return stored && stored->size() > kShaSize ? decoded<Library>(stored->substr(kShaSize)) : std::nullopt;
+  return stored ? library_from(*stored) : std::nullopt;
 }
 
 std::vector<Library> stored_libraries(const Call& call) {
@@ -77,12 +81,11 @@ std::vector<Library> stored_libraries(const Call& call) {
 }
 
 bool erase_library(const Call& call, std::string_view name) {
-  const auto library = stored_library(call, name);
-  if (!library) return false;
+  if (!stored_library(call, name)) return false;
   LibrarySlot slot(call.db);
-  for (const Function& function : library->functions) {
-    if (slot.get(Kind::kFunction, lower(function.name)) == name)
-      slot.erase(Kind::kFunction, lower(function.name));
+  // A variant of the library may have functions that its latest code lacks.
+  for (const std::string& function : slot.names(Kind::kFunction)) {
+    if (slot.get(Kind::kFunction, function) == name) slot.erase(Kind::kFunction, function);
   }
   slot.erase(Kind::kLibrary, name);
   slot.set(Kind::kDeleted, name, "");

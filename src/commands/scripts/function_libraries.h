@@ -33,6 +33,7 @@ struct Library {
 // What becomes of the libraries that are stored already.
 enum class Policy { kAppend, kReplace, kFlush };
 
+std::optional<Library> library_from(std::string_view stored);
 std::optional<Library> stored_library(const Call& call, std::string_view name);
 std::vector<Library> stored_libraries(const Call& call);
 bool erase_library(const Call& call, std::string_view name);

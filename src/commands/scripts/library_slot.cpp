@@ -30,6 +30,13 @@ std::optional<std::string_view> LibrarySlot::get(Kind kind, std::string_view nam
   return keyspace::string_value(*item);
 }
 
+std::optional<std::string_view> LibrarySlot::get_for(Slot slot, Kind kind, std::string_view name,
+                                                     std::string& storage) const {
+  const keyspace::Variants variants = keyspace::variants_of(db_.store(), Key(kind, name).view());
+  if (variants.empty() || (storage = variants.at(slot)).empty()) return get(kind, name);
+  return storage;
+}
+
 void LibrarySlot::set(Kind kind, std::string_view name, std::string_view value) {
   const Slot own = db_.use_slot(kLibrarySlot);
   keyspace::set_string(db_, Key(kind, name).view(), value);
@@ -38,7 +45,9 @@ void LibrarySlot::set(Kind kind, std::string_view name, std::string_view value) 
 
 void LibrarySlot::erase(Kind kind, std::string_view name) {
   const Slot own = db_.use_slot(kLibrarySlot);
-  db_.erase(Key(kind, name).view());
+  const Key key(kind, name);
+  db_.erase(key.view());
+  if (keyspace::may_vary(key.view())) db_.erase(keyspace::variants_key(key.view()));
   db_.use_slot(own);
 }
 

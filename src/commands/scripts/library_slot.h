@@ -20,6 +20,9 @@ class LibrarySlot {
 
   // The view lasts until that name is next changed.
   std::optional<std::string_view> get(Kind kind, std::string_view name) const;
+  // A function or library as that slot has it. The view may be of `storage`.
+  std::optional<std::string_view> get_for(Slot slot, Kind kind, std::string_view name,
+                                          std::string& storage) const;
   void set(Kind kind, std::string_view name, std::string_view value);
   void erase(Kind kind, std::string_view name);
   std::vector<std::string> names(Kind kind) const;  // Sorted.

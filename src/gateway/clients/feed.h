@@ -45,7 +45,9 @@ class Subscriber::Feed final : public Link {
   };
 
   Feed(Subscriber& subscriber, const Address& node)
-      : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3), subscriber_(subscriber) {
+      : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3, false, nullptr,
+             subscriber.owner_.stale_reads),
+        subscriber_(subscriber) {
     all_[number()] = subscriber.owner_.id;
   }
   ~Feed() override {

@@ -52,6 +52,7 @@ class Subscriber {
     // For when no link is free. If it gives an eviction, this one's user is below its share, and may open
     // one.
     std::function<Eviction()> claim_link;
+    bool stale_reads = false;  // Only then may it listen at a standby.
   };
 
   Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory, std::shared_ptr<Login> login,

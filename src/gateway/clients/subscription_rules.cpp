@@ -24,7 +24,8 @@ void subscribe(Call& call) {
   }
   Client& client = call.client;
   if (!client.subscriber) {
-    Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); }};
+    Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); },
+                            client.stale_reads};
     client.subscriber = std::make_unique<Subscriber>(call.parts.dialler, call.parts.map, call.parts.directory,
                                                      client.login, client, std::move(owner));
     client.clients.note_subscriber(client);

@@ -31,13 +31,17 @@ class Hash {
     const std::optional<Field> field = large()->find(name);
     return field && is_hidden(*field) ? std::nullopt : field;
   }
-  // The hash must exist, and have no hidden field.
+  // The hash must exist.
   Field pick(Random& random) const {
-    return large() ? large()->pick(random) : packed().at(random.below(size()));
+    if (!large()) return packed().at(random.below(size()));
+    const std::optional<UnixMillis> now = keyspace_.hides_fields_due_before();
+    return now ? large()->pick_live(random, *now) : large()->pick(random);
   }
   template <typename Visit>
   void for_each(Visit visit) const {
-    large() ? large()->for_each(unless_hidden(visit)) : packed().for_each(visit);
+    if (!large()) return packed().for_each(visit);
+    const std::optional<UnixMillis> now = keyspace_.hides_fields_due_before();
+    now ? large()->for_each_live(*now, visit) : large()->for_each(visit);
   }
   // As HashTable::scan.
   template <typename Visit>

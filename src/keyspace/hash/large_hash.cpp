@@ -26,6 +26,7 @@ bool LargeHash::set(const Field& field) {
   }
   Item* const item = Item::create({Type::kString, false, field.deadline, field.name, field.value.size()});
   field.value.copy(item->payload_data(), field.value.size());
+  survivors_.reset();
   field_bytes_ += size_class(item->size());
   if (field.deadline != kNoDeadline) deadlines_.emplace(field.deadline, item);
   if (!place) {
@@ -59,6 +60,7 @@ void LargeHash::save(std::string_view name, Undo* undo) {
 
 void LargeHash::release(Item* item) {
   if (item->deadline() != kNoDeadline) deadlines_.erase({item->deadline(), item});
+  survivors_.reset();
   field_bytes_ -= size_class(item->size());
   Item::destroy(item);
 }
@@ -112,7 +114,29 @@ std::size_t LargeHash::count_due(UnixMillis now) const {
   return steps;
 }
 
+Field LargeHash::pick_live(Random& random, UnixMillis now) const {
+  for (std::size_t tries = 0; !survivors_ && tries < 16 * kSparse; ++tries) {
+    if (const Item* const item = fields_.pick(random); !item->expired(now)) return field_of(item);
+  }
+  const std::vector<const Item*>& items = survivors(now);
+  return field_of(items[random.below(items.size())]);
+}
+
+const std::vector<const Item*>& LargeHash::survivors(UnixMillis now) const {
+  if (!survivors_ || now < survivors_->at) {
+    survivors_ = std::make_unique<Survivors>();
+    fields_.for_each([&](const Item* item) {
+      if (!item->expired(now)) survivors_->items.push_back(item);
+    });
+  } else if (now > survivors_->at) {
+    std::erase_if(survivors_->items, [&](const Item* item) { return item->expired(now); });
+  }
+  survivors_->at = now;
+  return survivors_->items;
+}
+
 MoveCursor LargeHash::relocate(Mover& mover, MoveCursor cursor) {
+  survivors_.reset();
   return mover.move_table(fields_, cursor, [&](Item* item) {
     const bool expires = deadlines_.erase({item->deadline(), item}) != 0;
     item = mover.move(item, item->size());

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "keyspace/hash/field.h"
 #include "keyspace/hash_table.h"
@@ -52,17 +53,37 @@ class LargeHash final : public Object {
   bool has_live_part(UnixMillis now) const override {
     return deadlines_.size() < size() || deadlines_.rbegin()->first >= now;
   }
+
+  // These are for a standby, whose due fields stay until its source deletes them. They may be nearly all.
   std::size_t count_due(UnixMillis now) const;
+  Field pick_live(Random& random, UnixMillis now) const;  // There must be one.
+  template <typename Visit>
+  void for_each_live(UnixMillis now, Visit visit) const {
+    const auto unless_due = [&](const Item* item) {
+      if (!item->expired(now)) visit(field_of(item));
+    };
+    if (size() - count_due(now) > size() / kSparse) return fields_.for_each(unless_due);
+    for (const Item* const item : survivors(now)) unless_due(item);
+  }
 
  private:
   using Deadline = std::pair<UnixMillis, const Item*>;
 
+  // With fewer than one field in so many live, a list of those saves passing over the others again.
+  static constexpr std::size_t kSparse = 16;
+  struct Survivors {
+    UnixMillis at = 0;
+    std::vector<const Item*> items;
+  };
+
+  const std::vector<const Item*>& survivors(UnixMillis now) const;
   static Field field_of(const Item* item) { return {item->key(), item->payload(), item->deadline()}; }
   void release(Item* item);
 
   HashTable<Item> fields_;
   std::set<Deadline, std::less<>, PinnedAllocator<Deadline>> deadlines_;
   std::size_t field_bytes_ = 0;
+  mutable std::unique_ptr<Survivors> survivors_;  // It lasts until a field comes, goes or moves.
 };
 
 }  // namespace quorate::keyspace

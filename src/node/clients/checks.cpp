@@ -60,6 +60,7 @@ Verdict Checks::judge(const Offer& offer) {
                          &Checks::check_publishing_order,
                          &Checks::check_earlier_messages,
                          &Checks::check_membership,
+                         &Checks::check_role,
                          &Checks::check_login,
                          &Checks::check_coverage,
                          &Checks::check_gate,
@@ -149,6 +150,20 @@ inline Verdict Checks::check_earlier_messages(const Offer& offer) {
 inline Verdict Checks::check_membership(const Offer& offer) {
   if (barred_ && offer.is_in(Group::kPubSub)) [[unlikely]]
     return Refuse{Reason::kBarred};
+  return Run{};
+}
+
+// Messages do not pass between the sides of a pair, so a client must not take a standby's for the source's.
+// Nor may a replica answer from its own copy what its primary would refuse.
+inline Verdict Checks::check_role(const Offer& offer) {
+  if (role_ == standby::NodeRole::kSource || offer.client.stale_reads || !offer.client.authenticated)
+      [[likely]]
+    return Run{};
+  const bool is_passive = role_ == standby::NodeRole::kPassive;
+  if (is_passive && offer.has(commands::kSubscribes)) return Refuse{Reason::kStandbyRead};
+  if (is_passive && offer.has(commands::kPublishes)) return Refuse{Reason::kStandbyWrite};
+  if (offer.has(commands::kOnReplicas) && offer.has(commands::kRead) && !offer.is_gated())
+    return Refuse{is_passive ? Reason::kStandbyRead : Reason::kRoleUnchecked};
   return Run{};
 }
 

@@ -11,6 +11,7 @@
 
 #include "node/clients/clients.h"
 #include "node/clients/lost_slots.h"
+#include "node/standby/node_role.h"
 #include "serving/service.h"
 
 namespace quorate::node {
@@ -73,6 +74,10 @@ class Checks {
   }
   // Whether a recovery has left this node out, so that no message will come. True if that is news.
   bool set_barred(bool barred) { return !std::exchange(barred_, barred) && barred; }
+  // True if the cluster has just stopped being the source.
+  bool set_role(standby::NodeRole role) {
+    return std::exchange(role_, role) != role && role == standby::NodeRole::kPassive;
+  }
   LostSlots& lost_slots() { return lost_slots_; }
 
  private:
@@ -95,6 +100,7 @@ class Checks {
   Verdict check_publishing_order(const Offer& offer);
   Verdict check_earlier_messages(const Offer& offer);
   Verdict check_membership(const Offer& offer);
+  Verdict check_role(const Offer& offer);
   Verdict check_login(const Offer& offer);
   Verdict check_coverage(const Offer& offer);
   Verdict check_gate(const Offer& offer);
@@ -110,6 +116,7 @@ class Checks {
   Stats& stats_;
   LostSlots lost_slots_;
   bool barred_ = false;
+  standby::NodeRole role_ = standby::NodeRole::kSource;
 };
 
 }  // namespace quorate::node

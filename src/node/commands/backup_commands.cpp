@@ -75,11 +75,14 @@ std::optional<Position> read_start(Call& call, Position end) {
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
   if (call.size() > 2 && call.is(2, "feed")) return export_feed(call, call.size() == 4 ? call[3] : "");
-  if (refuse_if_withheld(call)) return;
+  // A side of a pair whose data is about to be replaced can finish no restore, so it is saved as it is.
+  const bool as_is = call.size() == 3 && call.is(2, "asis");
+  if (!as_is && refuse_if_withheld(call)) return;
+  const bool starts_changes = call.size() > 2 && !as_is;
   replication::ShardCopy& replica = backup_parts(call).replica;
   Connection& client = client_of(call);
   std::shared_ptr<PacedExport>& exporting = client.extras().exporting;
-  if (call.size() > 2) {
+  if (starts_changes) {
     const std::optional<Position> from = read_start(call, replica.stats().status.position);
     if (!from) return;
     exporting = std::make_shared<PacedExport>(replica.export_changes(*from));
@@ -88,7 +91,7 @@ void export_entries(Call& call) {
   replication::Export* const source = &exporting->source();
   const std::size_t mark = client.out().size();
   std::string entries;
-  const Step step = !source->needs() ? Step::kLost : call.size() > 2 ? Step::kMore : source->next(entries);
+  const Step step = !source->needs() ? Step::kLost : starts_changes ? Step::kMore : source->next(entries);
   if (step == Step::kLost) {
     return call.fail("ERR The export was cut off by a failover, a slot move or its own slowness");
   }
@@ -479,7 +482,7 @@ void import(Call& call) {
 constexpr Flags kFlags = kNoMulti | kAdmin;
 constexpr Command kBackupCommands[] = {
     {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries,
-     "[CHANGES [tenure offset] | FEED request]",
+     "[ASIS | CHANGES [tenure offset] | FEED request]",
      "Returns the next part of a backup of this primary's slots, or of its stream of changes.", export_needs},
     {"quorate|hold", -3, kFlags, Group::kCluster, kNoKeys, hold, "LIST | JOIN token | RELEASE token",
      "Lists the migrations that withhold this primary's slots, lets this connection read those slots, or "

@@ -92,7 +92,7 @@ void take_standby_step(Call& call) {
 
 void report_to_tool(Call& call) {
   standby::Report report = keeper_of(call).report();
-  report.functions = keyspace::functions_in(call.db.store());
+  report.functions = keyspace::functions_in(call.db.store(), report.slots);
   call.reply.bulk(encoded(report));
 }
 

@@ -45,13 +45,8 @@ void Messenger::close_for_losses(Instant now) {
 }
 
 // Messages are not copied to a standby, so a cluster that is no longer the source has none of those that its
-// subscribers wait for. A spare knows nothing of roles, and so the primaries tell of a loss.
-void Messenger::follow_role(Instant now) {
-  if (pairings_ == parts_.data.pairings()) return;
-  const keyspace::Pairings before = std::exchange(pairings_, parts_.data.pairings());
-  const SlotSet sources =
-      before.where([](const auto& slot) { return slot.is_source() && slot.peer; }, parts_.data.served());
-  if (pairings_.where([](const auto& slot) { return !slot.is_source(); }, sources).empty()) return;
+// subscribers wait for. A spare may be late to learn its role, and so the primaries tell of a loss.
+void Messenger::close_subscribers(Instant now) {
   parts_.executor.parts().channels.disconnect_all();
   if (risen_ && parts_.replica.leading()) exchange_.tell_of_loss(messaging::kAllLanes, now);
 }
@@ -95,7 +90,6 @@ Instant Messenger::tick(Instant now) {
   if (second_level_.has_heard_of_rise()) rise(now);
   if (const commands::Lanes lost = second_level_.take_lost_lanes()) exchange_.tell_of_loss(lost, now);
   follow_shard(now);
-  follow_role(now);
   close_for_losses(now);
   const Instant due = std::min({exchange_.tick(now), second_level_.tick(now), shard_losses_.due()});
   return std::exchange(wants_turn_, false) ? now : due;

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "keyspace/keyspace.h"
-#include "keyspace/pairing.h"
 #include "messaging/exchange.h"
 #include "node/clients/dispatcher.h"
 #include "node/messages/second_level/second_level.h"
@@ -33,6 +32,7 @@ class Messenger final : messaging::Host, LinkUser {
   Instant tick(Instant now);
   // Whether the hubs have all that would end with this process.
   bool flushed();
+  void close_subscribers(Instant now);  // The cluster has stopped being the source.
 
   // These follow commands::Host.
   bool is_backed_up(std::string_view channel, commands::Publishing publishing) const;
@@ -72,7 +72,6 @@ class Messenger final : messaging::Host, LinkUser {
   void close_for_losses(Instant now);
   void rise(Instant now);
   void follow_map(Instant now);
-  void follow_role(Instant now);
   void follow_shard(Instant now);
   std::optional<Slot> slot_for_messages(std::string_view entries) const;
 
@@ -84,8 +83,7 @@ class Messenger final : messaging::Host, LinkUser {
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
   ShardLosses shard_losses_;
-  keyspace::Pairings pairings_;  // As they were last seen.
-  bool wants_turn_ = false;      // For a round that it has begun, or a client that has waited for it.
+  bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
 };
 
 }  // namespace quorate::node

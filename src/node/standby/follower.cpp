@@ -81,6 +81,8 @@ void Follower::lost(const feed::Loss& loss) {
 }
 
 Instant Follower::ask_for_copies() {
+  if (const SlotSet unanswered = reader_.drop_unanswered_copies(mirror_.staged()); !unanswered.empty())
+    mirror_.put_off(unanswered);
   if (!mirror_.needs_copies()) return kNever;
   if (now_ < ask_at_) return ask_at_;
   for (const SlotSet& slots : mirror_.begin_copies()) reader_.copy(slots);

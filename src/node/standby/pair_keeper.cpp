@@ -153,6 +153,11 @@ void PairKeeper::follow_view() {
   const cluster::Routing& routing = parts_.service.router.routing();
   if (std::exchange(cluster_, routing.cluster) != routing.cluster)
     tenure_ = parts_.replica.standing().vouched_in = {};
+  // An assurance is about one shard's slots, and a spare does not look out.
+  const replication::View* const held = parts_.replica.view();
+  const std::optional<ShardId> shard = held != nullptr ? std::optional(held->shard) : std::nullopt;
+  if (const auto before = std::exchange(member_of_, shard); before && before != shard)
+    parts_.replica.standing().vouched_in = {};
   const replication::View* const view = parts_.replica.leading() ? parts_.replica.view() : nullptr;
   if (view == nullptr) {
     tenure_ = {}, peer_ = {}, unwritten_ = false;
@@ -262,17 +267,21 @@ void PairKeeper::share_contact(const Contact& contact, std::uint64_t version) {
       {node::SharedValue::Kind::kContact, std::string(kContactName), version, encoded(contact)});
 }
 
+SlotSet PairKeeper::half_done() const {
+  const replication::Withheld& held = parts_.data.holds().withheld();
+  return (held.restoring | held.migrating) & roles_->slots();
+}
+
 std::string_view PairKeeper::take(const Step& step) {
   if (step.own != side()) return "This node is in another cluster";
   follow_view();
-  const replication::Withheld& held = parts_.data.holds().withheld();
   const cluster::Routing& routing = parts_.service.router.routing();
   const Epoch epoch = parts_.replica.view()->epoch;
   const Scene scene{
       epoch,
       cluster::ballot_number_of(epoch),
       {.cluster = routing.cluster, .place = {shard_, parts_.replica.end()}, .recoveries = routing.recoveries},
-      parts_.data.counts().keys == 0 && ((held.restoring | held.migrating) & roles_->slots()).empty()};
+      parts_.data.counts().keys == 0 && half_done().empty()};
   if (const std::string_view refusal = roles_->take(step, scene); !refusal.empty()) return refusal;
   act_on_roles();
   if (unwritten_) write_roles();
@@ -303,7 +312,7 @@ std::optional<Pairing> PairKeeper::shared_role() const {
 void PairKeeper::follow_shared_role() {
   const std::uint64_t digest = parts_.shared.values().digest();
   if (std::exchange(shared_digest_, digest) == digest) return;
-  shared_replaced_ = shared_role().value_or(Pairing()).replaced;
+  usual_ = shared_role().value_or(Pairing());
   if (!roles_) return;
   recall_role();
   act_on_roles();
@@ -357,6 +366,17 @@ std::optional<bool> PairKeeper::confirms(const Written& written) const {
                                                                                   : std::nullopt;
 }
 
+NodeRole PairKeeper::node_role() const {
+  const replication::View* const view = parts_.replica.view();
+  if (view == nullptr || parts_.data.pairings().empty() || view->slots.empty())
+    return usual_.is_source() ? NodeRole::kSource : NodeRole::kPassive;
+  const replication::Standing& standing = parts_.replica.standing();
+  if (parts_.data.is_passive() || (roles_ && !standing.ended.empty())) return NodeRole::kPassive;
+  if (standing.vouched_in || !peer_of(pairings(), view->slots)) return NodeRole::kSource;
+  // Its shard may be unable to store a stop of which the others know.
+  return usual_.is_source() ? NodeRole::kUnchecked : NodeRole::kPassive;
+}
+
 std::optional<Summary> PairKeeper::summary() const {
   if (!peer_) return std::nullopt;
   feed::Millis through = receipts_.through(roles_->slots() - standing_by_);
@@ -399,7 +419,9 @@ Report PairKeeper::report() {
                 .peer_nodes = dialling_.contact.nodes,
                 .trouble = dialling_.trouble,
                 .lineage = feed::lineage_of(routing.cluster, routing.recoveries),
-                .unchecked = roles_->unchecked()};
+                .unchecked = roles_->unchecked(),
+                .micros = static_cast<std::uint64_t>(os::cluster_micros()),
+                .half_done = half_done()};
   if (slots.contains(0)) report.own_nodes = contacts_in(routing);
   report.pairings.take(pairings(), slots);
   report.cursors.take(roles_->cursors_after(keyspace::cursors_in(parts_.data.store())), slots);

@@ -8,6 +8,7 @@
 #include "node/settings/settings.h"
 #include "node/standby/follower.h"
 #include "node/standby/lookout.h"
+#include "node/standby/node_role.h"
 #include "node/standby/receipts.h"
 #include "node/standby/summary.h"
 #include "node/standby/written.h"
@@ -37,11 +38,12 @@ class PairKeeper {
   void note(const Receipt& receipt);
   // B13: the last replacement of this cluster's data that this node knows of, and whether it came after a
   // write.
-  Generation replaced() const { return std::max(shared_replaced_, receipts_.replaced()); }
+  Generation replaced() const { return std::max(usual_.replaced, receipts_.replaced()); }
   bool was_replaced(const Written& written) const;
   // Nothing while it is too early to say.
   std::optional<bool> confirms(const Written& written) const;
   std::optional<Summary> summary() const;  // None unless it leads paired slots.
+  NodeRole node_role() const;
 
   // These three are for a primary, and the first needs an open gate. It returns why it is refused, or
   // nothing.
@@ -52,6 +54,7 @@ class PairKeeper {
  private:
   bool may_write(Instant now) const;
   bool has_room() const;
+  SlotSet half_done() const;
   const node::SharedValue* shared(std::string_view name) const;
   std::optional<Pairing> shared_role() const;
   std::optional<Report> ask(const SlotSet& slots, Side peer, Duration gap, Instant now);
@@ -73,7 +76,8 @@ class PairKeeper {
   Dialling dialling_;
   std::uint64_t contact_version_ = 0;
   std::uint64_t shared_digest_ = 0;
-  Generation shared_replaced_;
+  Pairing usual_;  // The role that the cluster's nodes share.
+  std::optional<ShardId> member_of_;
 
   // What the members below were made for. The tenure is zero unless it leads.
   ClusterId cluster_;

@@ -32,6 +32,17 @@ SlotSet slots_in(const Frame& frame) {
 Reader::Reader(Options options, Host& host)
     : options_(std::move(options)), host_(host), contacts_(options_.seeds.begin(), options_.seeds.end()) {}
 
+SlotSet Reader::drop_unanswered_copies(const SlotSet& among) {
+  constexpr unsigned kTriesForCopy = 6;
+  SlotSet dropped;
+  std::erase_if(waiting_, [&](const Waiting& each) {
+    if (each.part.cursor || each.tries < kTriesForCopy || !(each.part.slots - among).empty()) return false;
+    dropped = dropped | each.part.slots;
+    return true;
+  });
+  return dropped;
+}
+
 void Reader::received(LinkId id, std::string_view bytes, Instant now) {
   const auto found = links_.find(id);
   if (found == links_.end() || is_later_kind<Frame>(bytes)) return;

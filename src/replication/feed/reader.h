@@ -40,6 +40,8 @@ class Reader {
   // comes from one shard, so the slots that others have are lost before its first batch.
   void copy(const SlotSet& slots) { waiting_.push_back({{slots}}); }
   void resume(const SlotSet& slots, const Cursor& cursor) { waiting_.push_back({{slots, cursor}}); }
+  // Drops the copies among these slots that no node has begun in several tries, and returns their slots.
+  SlotSet drop_unanswered_copies(const SlotSet& among);
 
   void received(LinkId link, std::string_view frame, Instant now);
   void heard(LinkId link, Instant now);  // Part of a large frame has come.

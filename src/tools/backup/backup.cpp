@@ -20,8 +20,6 @@ constexpr int kRequestsInFlight = 64;  // The node sets the pace.
 constexpr int kMaxTries = 4;
 constexpr Duration kFailoverPatience = 15s;
 
-const client::Command kExport{"QUORATE", "EXPORT"};
-
 // Saves the reply's entries, and returns whether they were the last.
 bool save(const resp::Reply& reply, const ShardSlots& shard, PartWriter& writer, BackupProgress& progress) {
   if (reply.elements.size() != 3 || reply.elements[1].text != shard.slots.text()) {
@@ -39,14 +37,16 @@ ArchivePart save_shard(const BackupJob& job, const std::vector<Address>& nodes, 
   PartWriter writer(job.folder, name);
   std::optional<client::Client> client;
   std::size_t attempts = 0;
+  client::Command next{"QUORATE", "EXPORT"};
+  if (job.as_is) next.emplace_back("ASIS");
   const auto begin = [&] {
     shard.primary = fetch_primary(nodes, job.access, shard.slots.ranges().front().first, attempts++);
-    return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(kExport), shard, writer,
+    return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(next), shard, writer,
                 progress);
   };
   bool done = client::retry_until(os::now() + kFailoverPatience, begin, 200ms);
-  for (int i = 1; i < kRequestsInFlight; ++i) client->queue(kExport);
-  while (!done) done = save(client->demand(kExport), shard, writer, progress);
+  for (int i = 1; i < kRequestsInFlight; ++i) client->queue(next);
+  while (!done) done = save(client->demand(next), shard, writer, progress);
   return writer.finish(shard.slots);
 }
 

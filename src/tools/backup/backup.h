@@ -20,6 +20,7 @@ struct BackupJob {
   client::Access access;
   std::filesystem::path folder;
   unsigned parallel = 8;  // Shards at a time.
+  bool as_is = false;     // Also saves the slots of an unfinished restore or migration.
 };
 
 // Each shard is saved as of one confirmed position. The folder must be new or empty.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <set>
 #include <thread>
 
 #include "os/clock.h"
@@ -53,6 +54,14 @@ void await_catch_up(Region& standby, Region& source) {
   }
 }
 
+// An interrupted run, or a shard of 0.3.0, leaves a source's slots in different generations. A slot would
+// take a later one at its standby for a promotion.
+Generation lowest_generation(const Survey& source) {
+  Generation lowest = source.highest(&Pairing::generation);
+  for (const auto& row : source.pairings.of(source.slots)) lowest = std::min(lowest, row.value.generation);
+  return lowest;
+}
+
 // Zero, unless a cluster that joins has promises from an earlier life, which a recovery would take for the
 // pair's.
 Generation first_generation(const Survey& standby, const Survey& source) {
@@ -60,7 +69,14 @@ Generation first_generation(const Survey& standby, const Survey& source) {
     return (slot.peer != source.side || slot.peer_retired || slot.is_partial()) &&
            slot.promised > source.highest(&Pairing::generation);
   });
-  return has_past ? planned_generation(source, standby) : Generation();
+  const bool is_half_raised = lowest_generation(source) != source.highest(&Pairing::generation);
+  return has_past || is_half_raised ? planned_generation(source, standby) : Generation();
+}
+
+std::vector<Side> peers_in(const Survey& survey) {
+  std::set<Side> peers;
+  for (const auto& row : survey.pairings.of(survey.slots)) peers.insert(row.value.peer);
+  return {peers.begin(), peers.end()};
 }
 
 }  // namespace
@@ -70,7 +86,7 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   const std::filesystem::path folder = unused_folder(wanted_folder);
   const Survey own = standby.survey(), theirs = source.survey();
   const std::string name = standby.address().text(), source_name = source.address().text();
-  const Generation generation = theirs.highest(&Pairing::generation);
+  const Generation generation = lowest_generation(theirs);
   const bool is_on_its_own =
       own.all([&](const Pairing& slot) { return slot.peer == theirs.side && slot.peer_retired; });
   const bool turns = !diverged(own, theirs).empty() && !(is_on_its_own && own.keys == 0);
@@ -101,6 +117,10 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
                     name, source_name, folder.string()));
   }
 
+  // A question may have been open for long. The nodes would refuse the steps, but only after the logins
+  // change.
+  if (peers_in(standby.survey()) != peers_in(own) || peers_in(source.survey()) != peers_in(theirs))
+    throw std::runtime_error("one of the clusters has been paired meanwhile, so nothing was changed");
   require_rights(source);
   require_rights(standby);
   keep_deposed_login(standby, own, theirs.side);
@@ -114,15 +134,18 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
     standby.take({Step::Kind::kTurn, own.side, theirs.side, generation, theirs.token, theirs.lineage});
   }
   if (resumes) {
-    if (!turns) set_aside_standby(standby, folder);
+    if (!turns) set_aside_standby(standby, own, folder);
     standby.take({Step::Kind::kResume, own.side, theirs.side, generation, theirs.token, theirs.lineage});
   }
   Step join{Step::Kind::kJoin, own.side, theirs.side, generation, theirs.token};
+  join.known_peers = peers_in(own);
   // The source would stop on seeing the promotion by which that cluster went its own way.
   if (is_on_its_own) standby.take(join);
   // The source must look out for a promotion before it has a standby to promote.
-  const Survey led = source.take({Step::Kind::kLead, theirs.side, own.side, first_generation(own, theirs)});
-  join.generation = led.highest(&Pairing::generation);
+  Step lead{Step::Kind::kLead, theirs.side, own.side, first_generation(own, theirs)};
+  lead.known_peers = peers_in(theirs);
+  const Survey led = source.take(lead);
+  join.generation = lowest_generation(led);
   standby.take(join);
   drop_needless_deposed_login(source, led);
   await_catch_up(standby, source);

@@ -66,7 +66,7 @@ void delete_peer_login(const Region& host) {
 
 // Only the peer's user may read feeds and send receipts by this right alone.
 void keep_deposed_login(const Region& host, const Survey& survey, Side next_peer) {
-  if (!survey.any([&](const Pairing& slot) { return slot.has_rival && slot.peer != next_peer; })) return;
+  if (!survey.any([&](const Pairing& slot) { return slot.has_rival() && slot.peer != next_peer; })) return;
   std::vector<std::string> rules = password_rules(host, kPeerUser);
   if (rules.empty()) return;
   rules.insert(rules.end(), {"on", "+quorate|peer"});

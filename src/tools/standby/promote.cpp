@@ -19,7 +19,7 @@ constexpr Duration kSurveyAgainAfter = 5ms;
 // The slots for which the target may lack a write of the other side's (B7).
 SlotSet lacking(const Survey& target, const Survey& other, const SlotSet& drained) {
   SlotSet slots;
-  for (const auto& row : target.pairings.of(SlotSet::all())) {
+  for (const auto& row : target.pairings.of(target.slots)) {
     const Pairing& own = row.value;
     const auto is_later = [&](const Pairing& theirs) { return theirs.generation > own.generation; };
     slots = slots | (own.data != Pairing::Data::kPlaced || own.behind ? row.slots
@@ -42,6 +42,11 @@ std::optional<std::string> function_that_would_change(const Survey& target, cons
   return std::nullopt;
 }
 
+// Whether it has stopped for a promotion, and has yet to follow the other side.
+bool resumes(const Survey& target) {
+  return !target.any(&Pairing::is_standby) && !target.all(&Pairing::is_source);
+}
+
 class PlannedPromotion {
  public:
   PlannedPromotion(Region& target, Region& other) : target_(target), other_(other) {}
@@ -58,6 +63,9 @@ class PlannedPromotion {
       if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side && !slot.peer_retired; }))
         throw client::Error(fmt::format("{} is not paired with this cluster", other_.address().text()));
       other_answered_ = true;
+      // The slots that were left out would be stopped on both sides.
+      if (target_.omission() && (!resumes(own_) || theirs_.any(&Pairing::is_source)))
+        throw client::Error(fmt::format("in this cluster, {}", target_.omission()->what()));
       const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
                             !theirs_.any(&Pairing::is_source);
       const bool is_ready =
@@ -87,9 +95,14 @@ class PlannedPromotion {
 
   // A shard that cannot write could neither finish a promotion nor undo it. No slot turns round for the
   // generation zero, so this step changes nothing in a pair, but it must be let in as a write.
-  void require_writes() { other_.take({Step::Kind::kTurn, theirs_.side, own_.side}); }
+  void require_writes(Duration patience) {
+    other_.take({Step::Kind::kTurn, theirs_.side, own_.side}, patience);
+  }
 
   void stop_and_drain(Duration patience) {
+    // B7: a side that only takes its own slots back needs all of the other side's promises, but not all of
+    // its own.
+    target_.set_lenient(resumes(own_) && !theirs_.any(&Pairing::is_source));
     do {
       generation_ = planned_generation(own_, theirs_);
       own_ = target_.take({Step::Kind::kStop, own_.side, theirs_.side, generation_});
@@ -147,20 +160,26 @@ std::string question_before_force(const Survey& own) {
   return "Writes that WAITSTANDBY did not confirm may be lost.";
 }
 
+void require_all_slots(const Region& target) {
+  if (target.omission()) {
+    throw std::runtime_error(
+        fmt::format("{}. The other slots take writes here. Run this again once those are back",
+                    target.omission()->what()));
+  }
+}
+
 // `other` is null unless this tool reaches the other side. The tool then tells it what the target would. The
 // nodes refuse if they have promised more than `after`, since the reason to force may then be long gone.
 void force(Region& target, Region* other, Generation after) {
+  // A shard that is down, or cannot write, must not keep the others from serving.
+  target.set_lenient(true);
   const Survey own = target.survey();
   const Side peer = own.highest(&Pairing::peer);
-  const Generation generation = forced_generation(own.side, peer, highest_known(own), os::unix_micros());
-  try {
-    target.take(
-        {.kind = Step::Kind::kStop, .own = own.side, .peer = peer, .generation = generation, .after = after});
-  } catch (const client::Error& error) {
-    // A shard that cannot write must not keep the others from serving.
-    if (error.lasting) throw;
-    fmt::print("Not every shard is ready: {}\n", error.what());
-  }
+  // The nodes check each other's clocks, and nothing checks this machine's.
+  const Generation generation =
+      forced_generation(own.side, peer, highest_known(own), own.micros != 0 ? own.micros : os::unix_micros());
+  target.take(
+      {.kind = Step::Kind::kStop, .own = own.side, .peer = peer, .generation = generation, .after = after});
   try {
     target.take({Step::Kind::kSeize, own.side, peer, generation});
   } catch (const client::Error& error) {
@@ -176,6 +195,7 @@ void force(Region& target, Region* other, Generation after) {
       fmt::print("The old source could not be told: {}\n", error.what());
     }
   }
+  require_all_slots(target);
   fmt::print(
       "{0} is now the source. The old source {1}.\n"
       "Then turn it round with: quorate standby OLD:PORT --of {0}\n",
@@ -186,7 +206,10 @@ void force(Region& target, Region* other, Generation after) {
 void try_to_promote(Region& target, const client::Access& other_access,
                     const std::function<void(const std::string&)>& confirm_force,
                     std::optional<Generation> after) {
+  target.set_lenient(true);
   const Survey own = target.survey();
+  target.set_lenient(false);
+  if (own.all(&Pairing::is_source) && own.unchecked.empty()) require_all_slots(target);
   if (after && own.highest(&Pairing::promised) > *after)
     throw std::runtime_error("another promotion has overtaken this one");
   const std::string name = target.address().text();
@@ -197,7 +220,7 @@ void try_to_promote(Region& target, const client::Access& other_access,
 
   std::optional<Region> other;
   std::optional<PlannedPromotion> planned;
-  const auto force_after = [&](const client::Error& error) {
+  const auto force_after = [&](const client::Error& error, bool tries_again = false) {
     const Instant failed_at = os::now();
     const Generation seen =
         std::max(own.highest(&Pairing::promised), planned ? planned->generation() : Generation());
@@ -205,7 +228,7 @@ void try_to_promote(Region& target, const client::Access& other_access,
     describe_loss(latest, error);
     confirm_force(question_before_force(latest));
     // The source may have come back while the question was open.
-    if (!after && os::now() > failed_at + kPatienceBeforeForce)
+    if (!after && (tries_again || os::now() > failed_at + kPatienceBeforeForce))
       return try_to_promote(
           target, other_access, [](const std::string&) {}, seen);
     force(target, planned && planned->other_answered() ? &other.value() : nullptr, seen);
@@ -225,8 +248,10 @@ void try_to_promote(Region& target, const client::Access& other_access,
   }
   if (planned->is_done()) return fmt::print("{} is the source already.\n", name);
   try {
-    if (!confirm_force) planned->require_writes();
+    if (!after) planned->require_writes(confirm_force ? kPatienceBeforeForce : Region::kPatience);
   } catch (const client::Error& error) {
+    // The source's healthy shards stop only after a yes.
+    if (confirm_force && !error.lasting) return force_after(error, true);
     throw std::runtime_error(
         fmt::format("the source cannot hand over, so nothing was changed: {}", error.what()));
   }
@@ -240,6 +265,7 @@ void try_to_promote(Region& target, const client::Access& other_access,
       return force_after(error);
     }
     const Duration stop = planned->take();
+    require_all_slots(target);
     if (!planned->other_will_follow()) {
       return fmt::print(
           "{0} is now the source. Writes stopped for {2} ms. {1} has stopped, and may have writes of its "

@@ -20,7 +20,10 @@ constexpr std::uint64_t kPlannedMargin = 100'000'000;
 }  // namespace
 
 void Survey::add(const Report& report) {
+  slots = slots | report.slots;
   side = report.side;
+  micros = std::max(micros, report.micros);
+  half_done = half_done | report.half_done;
   pairings.take(report.pairings, report.slots);
   cursors.take(report.cursors, report.slots);
   ends.set(report.slots, report.end);
@@ -91,7 +94,7 @@ client::SlotMap Region::fetch_map(const Address& node) const {
 
 Survey Region::ask(const client::Command& command, Duration patience) {
   Survey survey;
-  SlotSet left = SlotSet::all();
+  SlotSet left = asked_;
   std::string trouble = "they have none, or are moving";
   std::mutex mutex;
   const auto ask_one = [&](const Address& address, std::optional<client::Client>& primary) {
@@ -123,8 +126,14 @@ Survey Region::ask(const client::Command& command, Duration patience) {
         owners.size(), [&](std::size_t index) { ask_one(owners[index], primaries_.at(owners[index])); },
         owners.size());
     if (left.empty()) return survey;
-    if (os::now() > deadline)
-      throw client::Error(fmt::format("no primary answers for slots {:.80}: {}", left.text(), trouble));
+    if (os::now() > deadline) {
+      const SlotSet silent = SlotSet::all() - survey.slots;
+      const std::string why = fmt::format("no primary answers for slots {:.80}: {}", silent.text(), trouble);
+      if (!lenient_ || left == asked_) throw client::Error(why);
+      omission_.emplace(why);
+      asked_ = asked_ - left;
+      return survey;
+    }
     try {
       map_ = fetch_map(nodes_[maps_fetched_++ % nodes_.size()]);
     } catch (const client::Error& error) {

@@ -9,12 +9,14 @@
 
 namespace quorate::standby {
 
-// What the primaries of all slots have answered.
+// What the primaries have answered.
 struct Survey {
   bool all(const std::function<bool(const Pairing&)>& test) const {
-    return pairings.where(test) == SlotSet::all();
+    return pairings.where(test, slots) == slots;
   }
-  bool any(const std::function<bool(const Pairing&)>& test) const { return !pairings.where(test).empty(); }
+  bool any(const std::function<bool(const Pairing&)>& test) const {
+    return !pairings.where(test, slots).empty();
+  }
   template <typename Value>
   Value highest(Value Pairing::*field) const {
     Value top{};
@@ -24,14 +26,16 @@ struct Survey {
   bool lags_under(Duration limit) const { return lag_ms && std::chrono::milliseconds(*lag_ms) < limit; }
   void add(const Report& report);
 
+  SlotSet slots;  // Those that it speaks for.
   Side side;
   Pairings pairings;
   Cursors cursors;
   SlotTable<feed::Place> ends;
   SlotTable<std::optional<std::vector<std::string>>> functions;
-  SlotSet drained, unchecked;
+  SlotSet drained, unchecked, half_done;
   feed::Lineage lineage;
   std::uint64_t token = 0, keys = 0;
+  std::uint64_t micros = 0;  // Nodes of 0.3.0 do not tell the time.
   std::optional<std::uint64_t> lag_ms = 0;
   std::vector<Address> own_nodes, peer_nodes;
   std::string trouble;  // Of a shard that lags.
@@ -50,11 +54,17 @@ class Region {
   // Asks all of these at once, and needs an answer from one.
   Region(const std::vector<Address>& seeds, client::Access access);
 
-  // Each goes on until a primary has answered for every slot.
+  // Each goes on until a primary has answered for every slot that has not been left out.
   Survey survey(Duration patience = kPatience) { return ask({"QUORATE", "STANDBY", "REPORT"}, patience); }
   Survey take(const Step& step, Duration patience = kPatience) {
     return ask({"QUORATE", "STANDBY", "STEP", encoded(step)}, patience);
   }
+
+  // While this is set, slots whose primary gives no answer in time are left out for good, unless all would
+  // be.
+  void set_lenient(bool lenient) { lenient_ = lenient; }
+  // Why it has left slots out, if it has.
+  const std::optional<client::Error>& omission() const { return omission_; }
 
   const Address& address() const { return address_; }
   const std::vector<Address>& nodes() const { return nodes_; }  // Sorted.
@@ -70,6 +80,9 @@ class Region {
   client::SlotMap map_;
   std::map<Address, std::optional<client::Client>> primaries_;
   std::size_t maps_fetched_ = 0;
+  bool lenient_ = false;
+  SlotSet asked_ = SlotSet::all();
+  std::optional<client::Error> omission_;
 };
 
 }  // namespace quorate::standby

@@ -3,12 +3,11 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
-#include <fstream>
 #include <set>
 
 #include "keyspace/apply.h"
 #include "keyspace/message_effects.h"
-#include "storage/archive.h"
+#include "storage/posix_file_system.h"
 #include "tools/backup/backup.h"
 #include "tools/backup/feed_client.h"
 
@@ -55,39 +54,52 @@ std::optional<std::set<std::string>> keys_changed_since(const Region& former, co
   return keys;
 }
 
+void save(const Region& region, const Survey& survey, const std::filesystem::path& folder) {
+  tools::BackupJob job{region.address(), region.access(), folder};
+  job.as_is = !survey.half_done.empty();
+  tools::BackupProgress progress;
+  tools::back_up(job, progress);
+  if (job.as_is) {
+    fmt::print(
+        "A restore or migration of slots {:.200} had not ended, so give --slots to restore the others.\n",
+        survey.half_done.text());
+  }
+}
+
 }  // namespace
 
-// What an unfinished backup has left stays, since another run may still be writing it.
+// What an earlier run has saved stays. It may be the only copy, or that run may still be writing it.
 std::filesystem::path unused_folder(const std::filesystem::path& wanted) {
-  const auto is_unfinished = [](const std::filesystem::path& folder) {
+  const auto is_used = [](const std::filesystem::path& folder) {
     return std::filesystem::is_directory(folder) &&
-           !std::filesystem::exists(folder / storage::kManifestName) &&
            std::ranges::any_of(std::filesystem::directory_iterator(folder), [](const auto& entry) {
              return entry.path().filename().string().starts_with("shard-");
            });
   };
   std::filesystem::path folder = wanted;
-  for (int number = 2; is_unfinished(folder); ++number) folder = wanted / fmt::format("try-{}", number);
+  for (int number = 2; is_used(folder); ++number) folder = wanted / fmt::format("try-{}", number);
   return folder;
 }
 
 void set_aside(const Region& former, const Survey& stopped, const Cursors& parted,
                const std::filesystem::path& folder) {
   const std::optional<std::set<std::string>> keys = keys_changed_since(former, stopped, parted);
-  tools::BackupProgress progress;
-  tools::back_up({former.address(), former.access(), folder}, progress);
+  save(former, stopped, folder);
   fmt::print("The former source's data is saved as a backup in {}.\n", folder.string());
   if (!keys) return fmt::print("Its logs do not tell which keys only it had changed.\n");
-  const std::string list = folder / "changed-keys.txt";
-  std::ofstream file(list);
-  for (const std::string& key : *keys) file << absl::CHexEscape(key) << '\n';
-  if (!file.flush()) throw std::runtime_error("cannot write " + list);
+  const std::string name = "changed-keys.txt", list = folder / name;
+  std::string text;
+  for (const std::string& key : *keys) text += absl::CHexEscape(key) + '\n';
+  storage::PosixFileSystem files(folder);
+  const std::unique_ptr<storage::File> file = files.create(name);
+  file->write(0, text);
+  file->sync();
+  files.sync_names();
   fmt::print("{} lists the {} keys that only it had changed.\n", list, keys->size());
 }
 
-void set_aside_standby(const Region& standby, const std::filesystem::path& folder) {
-  tools::BackupProgress progress;
-  tools::back_up({standby.address(), standby.access(), folder}, progress);
+void set_aside_standby(const Region& standby, const Survey& survey, const std::filesystem::path& folder) {
+  save(standby, survey, folder);
   fmt::print("The standby's data is saved as a backup in {}.\n", folder.string());
 }
 

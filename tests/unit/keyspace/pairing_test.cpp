@@ -60,6 +60,21 @@ TEST_F(PairingSteps, AHaltedSlotIsPromotedOnlyByForce) {
   EXPECT_FALSE(slot.halted);
 }
 
+TEST_F(PairingSteps, ALateLeadReplacesOnlyTheStandbyThatItsToolSaw) {
+  slot.role = Pairing::Role::kSource;
+  Step lead{.kind = Step::Kind::kLead, .own = kOwn, .peer = Side(5), .known_peers = std::vector{Side()}};
+  EXPECT_NE(take_step(slot, lead, {}), "");
+  EXPECT_EQ(slot.peer, kPeer);
+  lead.known_peers = std::vector{kPeer};
+  EXPECT_EQ(take_step(slot, lead, {}), "");
+}
+
+TEST_F(PairingSteps, APromotionThatAnEarlierReleaseForcedStillDeposesItsRival) {
+  slot = {.peer = kPeer, .promised = Generation(100), .generation = Generation(100), .lift = 90};
+  ASSERT_EQ(take_step(slot, {Step::Kind::kLead, kOwn, Side(5)}, {}), "");
+  EXPECT_EQ(slot.deposed, (std::vector<keyspace::Deposed>{{kPeer, Generation(100)}}));
+}
+
 TEST(ForcedGeneration, IsHigherAtTheSideThatIsForcedLast) {
   constexpr std::uint64_t kClock = 1'800'000'000'000'000, kMinute = 60'000'000, kBallots = 1000;
   const Side east{1}, west{3};
