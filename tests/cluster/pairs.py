@@ -3,7 +3,7 @@
 from harness import wait_until
 
 FOREVER = 60_000
-LEAD, STOP = 1, 2
+JOIN, LEAD, STOP = range(3)
 UNCHECKED = "TRYAGAIN This source has yet to hear"
 
 
@@ -57,7 +57,7 @@ def side_of(cluster):
     return int(cluster.primary().call("GATEWAY", "MAP")[0], 16) >> 32 << 1 | 1
 
 
-def take_step(source, standby, kind, shard=0):
+def take_step(source, standby, kind, shard=0, generation=100):
     """Leaves a shard of the source as an interrupted tool does."""
-    step = struct(b"".join(varint(field) for field in (kind, side_of(source), side_of(standby), 100)))
+    step = struct(b"".join(varint(field) for field in (kind, side_of(source), side_of(standby), generation)))
     assert source.primary(shard).call("QUORATE", "STANDBY", "STEP", step)

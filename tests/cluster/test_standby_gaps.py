@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from harness import wait_until
-from pairs import LEAD, STOP, UNCHECKED, attach, confirm, force, leave_one_copy, stale, take_step
+from pairs import JOIN, LEAD, STOP, UNCHECKED, attach, confirm, force, leave_one_copy, stale, take_step
 
 
 def test_a_shard_with_no_primary_does_not_bar_the_forced_promotion_of_the_others(make_cluster):
@@ -141,3 +141,14 @@ def test_a_standbys_gateway_answers_a_repeat_at_once(make_cluster):
     with standby.add_gateway(doubt_time=60, hold_time=60).connect(timeout=20) as client:
         reply = client.call(*write)
     assert reply.code == standby.primary().call(*write).code and "not the source" in str(reply)
+
+
+def test_a_used_cluster_that_has_half_joined_can_be_paired(make_cluster):
+    source, used = make_cluster(shards=1, replicas=0), make_cluster(shards=2, replicas=0)
+    attach(used, source)
+    source.run("unpair", source.address, "--yes")
+    force(used)
+    used.run("unpair", used.address, "--yes")
+    take_step(used, source, JOIN, generation=0)
+    attach(used, source)
+    confirm(source, "SET", "a", "1")

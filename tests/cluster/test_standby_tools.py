@@ -19,6 +19,7 @@ from pairs import (
     stale,
     struct,
     take_step,
+    varint,
 )
 
 

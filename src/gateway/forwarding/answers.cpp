@@ -255,8 +255,9 @@ void Answers::take_shedding(Request& request, DataLink& link, Instant now) {
 void Answers::take_refusal(Request& request, const DataLink& link, resp::Refusal refusal, Instant now) {
   const Command& command = request.command();
   // A standby's doubt is about the client's first send, and no further try can end it.
-  const bool is_repeat_at_standby = refusal.reason == Reason::kInDoubt &&
-                                    resp::reason_of(resp::root_error(refusal.text)) == Reason::kStandbyWrite;
+  const bool is_repeat_at_standby =
+      refusal.reason == Reason::kInDoubt &&
+      resp::is_kind_of(resp::reason_of(resp::root_error(refusal.text)), Reason::kStandbyWrite);
   request.origin->doubted |= is_repeat_at_standby;
   const Reason reason = is_repeat_at_standby ? Reason::kStandbyWrite : refusal.reason;
   const bool may_have_run = resp::is_kind_of(reason, Reason::kInDoubt);

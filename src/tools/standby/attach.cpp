@@ -87,9 +87,11 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   const Survey own = standby.survey(), theirs = source.survey();
   const std::string name = standby.address().text(), source_name = source.address().text();
   const Generation generation = lowest_generation(theirs);
-  const bool is_on_its_own =
-      own.all([&](const Pairing& slot) { return slot.peer == theirs.side && slot.peer_retired; });
-  const bool turns = !diverged(own, theirs).empty() && !(is_on_its_own && own.keys == 0);
+  // An interrupted run may have joined some of its shards.
+  const bool is_on_its_own = own.any(&Pairing::peer_retired) && own.all([&](const Pairing& slot) {
+    return slot.peer == theirs.side && (slot.peer_retired || slot.is_standby());
+  });
+  const bool turns = !diverged(own, theirs).empty() && !(is_on_its_own && own.keys == own.copied_keys);
   if (own.side == theirs.side) throw std::runtime_error("both addresses are of the same cluster");
   if (!theirs.all(&Pairing::is_source))
     throw std::runtime_error(fmt::format("{} is not a source; see quorate promote", source_name));

@@ -33,6 +33,8 @@ void Survey::add(const Report& report) {
   token = std::max(token, report.token);
   lineage = std::max(lineage, report.lineage);
   keys += report.keys;
+  if (report.pairings.where(std::mem_fn(&Pairing::is_standby), report.slots) == report.slots)
+    copied_keys += report.keys;
   if (!report.trouble.empty() && (!report.lag_ms || (lag_ms && report.lag_ms > lag_ms)))
     trouble = report.trouble;
   lag_ms = lag_ms && report.lag_ms ? std::max(lag_ms, report.lag_ms) : std::nullopt;
