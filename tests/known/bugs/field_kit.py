@@ -1,6 +1,5 @@
-"""What the field-* scripts share: a caching client, a pair of clusters and a mixed workload."""
+"""What the field-* scripts share: a caching client, and users."""
 
-import contextlib
 import time
 
 import kit
@@ -47,19 +46,6 @@ class Caching(kit.C):
         except ConnectionError:
             pass
         return True
-
-
-@contextlib.contextmanager
-def pair(source_shards=1, standby_shards=1, replicas=2):
-    """Yields a scratch folder, a source's nodes and its standby's nodes."""
-    how = {"settings": ["maxmemory=600mb"], "replicas": replicas}
-    with (
-        kit.cluster(shards=source_shards, port=9000, **how) as (root, source),
-        kit.cluster(shards=standby_shards, port=9100, **how) as (_, standby),
-    ):
-        code, text = kit.tool("standby", "127.0.0.1:9100", "--of", "127.0.0.1:9000")
-        assert code == 0, text
-        yield root, source, standby
 
 
 def user(root, name, *rules):

@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import signal
-import time
 
 import kit
 
@@ -47,33 +46,3 @@ def pair(east_shards=1, west_shards=1, east_settings=(), west_settings=(), repli
 
 def nodes_in(root):
     return json.loads((root / "cluster" / "nodes.json").read_text())
-
-
-def stale(port, *words):
-    """One read after STALEREADS, following MOVED."""
-    for _ in range(5):
-        with contextlib.closing(kit.C(port, 5)) as c:
-            reply = c.pipeline([("STALEREADS",), words])[1]
-        if not (isinstance(reply, kit.Error) and reply.startswith("MOVED")):
-            break
-        port = int(reply.rsplit(":", 1)[1])
-    return reply
-
-
-def kill(nodes):
-    kit.signal_all(nodes, signal.SIGSTOP)
-    kit.signal_all(nodes, signal.SIGKILL)
-    time.sleep(0.5)
-
-
-def start_again(root):
-    """Starts a cluster of either role again, and waits until it answers."""
-    kit.tool("up", "--dir", root / "cluster", "--detach", "--timeout", 2)
-    port = nodes_in(root)[0]["port"]
-    assert kit.until(
-        lambda: (
-            kit.tool("wait", at(port), "--timeout", 5)[0] == 0
-            or "cluster_state:ok" in kit.ask(port, "CLUSTER", "INFO")
-        ),
-        40,
-    )
