@@ -136,7 +136,7 @@ def test_a_force_that_is_declined_stops_no_shard(make_cluster):
 def test_a_standbys_gateway_answers_a_repeat_at_once(make_cluster):
     source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
     attach(standby, source)
-    write = ("ONCE", "{a}token", 600, "INCR", "{a}")
+    write = ("ONCE", "{a}token", 600_000, "INCR", "{a}")
     confirm(source, *write)
     with standby.add_gateway(doubt_time=60, hold_time=60).connect(timeout=20) as client:
         reply = client.call(*write)
@@ -152,3 +152,16 @@ def test_a_used_cluster_that_has_half_joined_can_be_paired(make_cluster):
     take_step(used, source, JOIN, generation=0)
     attach(used, source)
     confirm(source, "SET", "a", "1")
+
+
+def test_a_restore_does_not_go_on_after_its_cluster_has_been_a_standby(make_cluster):
+    east, west = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(west, east)
+    node = east.primary()
+    run = node.call("QUORATE", "IMPORT", "OPEN")[2].encode(errors="surrogateescape")
+    claim = ("QUORATE", "IMPORT", "CLAIM", run, "0-99")
+    assert node.call(*claim) == "OK"
+    west.run("promote", west.address)
+    confirm(west, "SET", "a", "1")
+    east.run("promote", east.address)
+    assert node.call(*claim).code == "NORESTORE"

@@ -37,3 +37,15 @@ def test_a_pair_confirms_writes_throughout_and_can_then_swap_roles(make_cluster,
         assert at_source.call("SET", "a", "1").code == "STANDBY"
         load.wait_for_more()
         load.check(at_standby, load.acknowledged)
+
+
+def test_a_new_tool_does_not_stop_an_old_source_for_a_used_cluster(make_cluster):
+    (source, _), (used, _) = old_cluster(make_cluster), old_cluster(make_cluster)
+    attach(used, source)
+    source.run("unpair", source.address, "--yes")
+    used.run("promote", used.address, "--source-gone", "--yes")
+    used.run("unpair", used.address, "--yes")
+    used.program = NEW
+    pairing = used.run("standby", used.address, "--of", source.address, check=False)
+    assert pairing.returncode == 0 or "Upgrade its nodes" in pairing.stderr
+    assert source.call("SET", "a", "1") == "OK"

@@ -1,4 +1,6 @@
 // QUORATE EXPORT, IMPORT and HOLD, on which quorate backup, restore and migrate are built.
+#include "node/commands/backup_commands.h"
+
 #include <fmt/core.h>
 
 #include <bitset>
@@ -493,6 +495,8 @@ constexpr Command kBackupCommands[] = {
 };
 
 }  // namespace
+
+void overtake_restores(Call& call, const SlotSet& slots) { grant(call, {issue_run(call), slots}); }
 
 Family backup_commands() { return kBackupCommands; }
 

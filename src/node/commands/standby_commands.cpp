@@ -4,6 +4,7 @@
 #include "commands/arguments.h"
 #include "commands/parts.h"
 #include "keyspace/foreign_entries.h"
+#include "node/commands/backup_commands.h"
 #include "node/commands/families.h"
 #include "node/commands/feed_command.h"
 #include "node/standby/pair_keeper.h"
@@ -82,6 +83,11 @@ void take_standby_step(Call& call) {
   const std::optional<standby::Step> step = decoded<standby::Step>(call[3]);
   if (!step) return call.fail(kSyntaxError);
   const standby::Pairings before = call.db.pairings();
+  // A restore that began when this cluster was last the source knows nothing of the other side's runs since.
+  if (step->kind == standby::Step::Kind::kTake || step->kind == standby::Step::Kind::kSeize) {
+    const SlotSet promoted = before.where(std::mem_fn(&standby::Pairing::is_standby), call.db.served());
+    if (!promoted.empty()) overtake_restores(call, promoted);
+  }
   if (const std::string_view refusal = keeper_of(call).take(*step); !refusal.empty())
     return call.fail(resp::Refusal(resp::Reason::kError, {refusal}).text);
   call.executor.parts().current.wrote = true;
