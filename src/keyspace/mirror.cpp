@@ -49,13 +49,17 @@ Mirror::Taken Mirror::take(const feed::Batch& batch, const Address& sender) {
 Mirror::Taken Mirror::stage(const feed::Batch& batch, const Address& sender) {
   for (const feed::Run& run : batch.runs) staged_.entries += run.entries;
   if (!batch.cursor) {
-    if (staged_.slots.size() == 1)
-      return staged_.entries.size() > limits_.most_bytes_of_one_slot ? Taken::kSlotTooLarge : Taken::kWell;
+    if (staged_.slots.size() == 1) {
+      if (staged_.entries.size() <= limits_.most_bytes_of_one_slot) return Taken::kWell;
+      oversized_ = oversized_ | staged_.slots;
+      return Taken::kSlotTooLarge;
+    }
     if (staged_.entries.size() <= limits_.most_bytes) return Taken::kWell;
     most_staged_slots_ = staged_.slots.size() / 2;
     return Taken::kTooLarge;
   }
   const Staged whole = std::exchange(staged_, {});
+  oversized_ = oversized_ - whole.slots;  // Its end may come before the caller has cut it off.
   if (const SlotSet kept = not_to_replace(whole.slots | unasked_, batch.cursor->lineage());
       !(kept & whole.slots).empty() && !QUORATE_BROKEN("B9_halt")) {
     halting_ = kept;
@@ -110,7 +114,7 @@ void Mirror::follow_move(const SlotSet& slots, ShardId shard) {
 
 bool Mirror::lost(const SlotSet& slots) {
   const bool were_followed = !(slots - unemptied_ - staged_.slots).empty();
-  unasked_ = unasked_ | slots;
+  unasked_ = unasked_ | (slots - oversized_);
   unemptied_ = unemptied_ - slots;
   if ((staged_.slots & slots).empty()) return were_followed;
   Staged rest{staged_.slots - slots};

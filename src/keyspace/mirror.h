@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "keyspace/keyspace.h"
 #include "keyspace/pairing_steps.h"
@@ -21,8 +22,8 @@ class Mirror {
   };
   enum class Taken : std::uint8_t {
     kWell,
-    kTooLarge,  // The caller cuts the copy off, and reports its loss. The next one has half of the slots.
-    kSlotTooLarge,
+    kTooLarge,      // The caller cuts the copy off, and reports its loss. The next one has half of the slots.
+    kSlotTooLarge,  // The same, but the slot is not copied again until retry_oversized().
     kUnreadable,
   };
   struct Owed {
@@ -39,6 +40,7 @@ class Mirror {
   // Returns whether some of the slots were being followed, and not copied.
   bool lost(const SlotSet& slots);
   bool needs_copies() const { return !unasked_.empty(); }
+  void retry_oversized() { unasked_ = unasked_ | (std::exchange(oversized_, {}) - staged_.slots); }
   std::vector<SlotSet> begin_copies();
   // One copy is staged at a time, so one whose source does not answer must let the others go first.
   const SlotSet& staged() const { return staged_.slots; }
@@ -75,6 +77,7 @@ class Mirror {
 
   Cursors cursors_;
   SlotSet unasked_;    // They need a copy.
+  SlotSet oversized_;  // They need one too, but their last was too large to stage.
   SlotSet unemptied_;  // Their first copy has been asked for, and none of it has come.
   Staged staged_;
   std::size_t most_staged_slots_;

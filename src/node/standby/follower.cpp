@@ -9,6 +9,7 @@ namespace {
 // The source sends one batch for all the rounds of this span, and gets one receipt.
 constexpr Duration kGather = 5ms;
 constexpr Duration kCopyAgainAfter = 20ms;
+constexpr Duration kRetryOversizedAfter = 30s;
 constexpr Duration kReceiptPatience = 2s;
 
 }  // namespace
@@ -67,7 +68,9 @@ void Follower::take(const feed::Batch& batch) {
     case Mirror::Taken::kTooLarge:
       return void(ends_link_ = true);
     case Mirror::Taken::kSlotTooLarge:
-      return fail(fmt::format("slot {} is too large to be replaced in one step", batch.slots.text()));
+      dialling_.trouble = fmt::format("slot {} is too large to be replaced in one step", batch.slots.text());
+      retry_oversized_at_ = now_ + kRetryOversizedAfter;
+      return void(ends_link_ = true);
     case Mirror::Taken::kUnreadable:
       return fail("the source sends changes that this release cannot read");
   }
@@ -83,7 +86,11 @@ void Follower::lost(const feed::Loss& loss) {
 Instant Follower::ask_for_copies() {
   if (const SlotSet unanswered = reader_.drop_unanswered_copies(mirror_.staged()); !unanswered.empty())
     mirror_.put_off(unanswered);
-  if (!mirror_.needs_copies()) return kNever;
+  if (now_ >= retry_oversized_at_) {
+    retry_oversized_at_ = kNever;
+    mirror_.retry_oversized();
+  }
+  if (!mirror_.needs_copies()) return retry_oversized_at_;
   if (now_ < ask_at_) return ask_at_;
   for (const SlotSet& slots : mirror_.begin_copies()) reader_.copy(slots);
   return kNever;

@@ -41,6 +41,7 @@ class Follower final : feed::Reader::Host {
   std::map<feed::LinkId, PeerLink> links_;
   std::map<Address, PeerLink> receipt_links_;
   Instant now_;
+  Instant retry_oversized_at_ = kNever;
   Instant ask_at_{};
   Address sender_;          // Of the link that is being read,
   bool ends_link_ = false;  // and whether to give that link up.

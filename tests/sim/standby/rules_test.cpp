@@ -259,6 +259,21 @@ TEST_P(StandbyRule, IsCaughtWhenBroken) { EXPECT_FALSE(ends_well(true)); }
 INSTANTIATE_TEST_SUITE_P(Safety, StandbyRule, ::testing::ValuesIn(sim::switch_names()),
                          [](const auto& each) { return each.param; });
 
+TEST(StagedCopy, OfAnOversizedSlotHoldsUpNoOther) {
+  Pair pair({.most_bytes = 3000, .most_bytes_of_one_slot = 5000});
+  for (int number = 0; number < 50; ++number) pair.write(std::to_string(number), "x");
+  pair.write("large", std::string(10'000, 'x'));
+  pair.mirror->lost(SlotSet::all());
+  ASSERT_TRUE(pair.serve_copies());
+  const Slot large = key_slot("large");
+  for (Slot slot = 0; slot < kSlotCount; ++slot)
+    ASSERT_EQ(pair.standby.digest(slot) == pair.source.digest(slot), slot != large);
+  pair.write("large", "small");
+  pair.mirror->retry_oversized();
+  ASSERT_TRUE(pair.serve_copies());
+  EXPECT_EQ(pair.standby.digest(large), pair.source.digest(large));
+}
+
 TEST(StagedCopy, IsHalvedUntilItFits) {
   Pair pair({.most_bytes = 3000});
   for (int number = 0; number < 200; ++number) pair.write(std::to_string(number), std::string(1000, 'x'));
