@@ -114,6 +114,11 @@ void Checkup::check_limits(const Figures& node, Instant now) {
                   ? "is on a machine that is running out of memory, so its shard refuses writes with OOM"
               : full ? "has reached maxmemory, and refuses writes with OOM"
                      : "");
+  health_.set(std::string(cluster::Vitals::kTooSmall),
+              node.copy.awaits_memory
+                  ? "has too little memory for its shard's data, so it has stopped taking "
+                    "that data; give it as much memory as the shard's other nodes"
+                  : "");
   health_.set("memory-limit", memory_risk(node.settings));
   health_.set("clients", rejected_.grew(node.stats.connections_rejected, now)
                              ? "has reached its limit of connections, and refuses new ones"

@@ -59,8 +59,16 @@ void MemoryKeeper::follow_settings() {
 }
 
 Instant MemoryKeeper::tick(Instant now) {
-  if (automatic_ && gauge_.measure(keyspace::Keyspace::used_bytes(), now)) budget_.bound_room(gauge_.room());
+  const auto data = static_cast<std::int64_t>(keyspace::Keyspace::used_bytes());
+  const std::size_t whole = std::max(parts_.settings.whole_memory, budget_.total());
+  // A copy may use half of the reserve, so that it can join a primary of its own size that has no room left.
+  const auto leeway = static_cast<std::int64_t>(Budget::reserve_of(whole) / 2);
+  if (automatic_ && gauge_.measure(data, now)) {
+    budget_.bound_room(gauge_.room());
+    machines_ceiling_.measure(data, gauge_.room() + leeway);
+  }
   if (budget_.tick(now)) {
+    own_ceiling_.measure(data, static_cast<std::int64_t>(whole - budget_.used()) - leeway);
     parts_.replica.set_short_of_memory(budget_.exhausted());
     parts_.executor.options().room_for_request =
         std::max(budget_.room(), budget_.least()) / kCopiesOfARequest;
@@ -68,6 +76,8 @@ Instant MemoryKeeper::tick(Instant now) {
     const std::size_t slack = keyspace::heap.wasted_bytes();
     parts_.upkeep.hurry(slack > budget_.least() / 2 && budget_.room() < slack + budget_.least());
   }
+  parts_.replica.set_outgrown((budget_.total() != 0 && own_ceiling_.is_passed_by(data)) ||
+                              (automatic_ && machines_ceiling_.is_passed_by(data)));
   return budget_.due();
 }
 

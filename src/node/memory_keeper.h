@@ -1,8 +1,10 @@
 // A node's memory::Budget: its total, and the parts that draw on it. Data has `maxmemory`, and the others
-// share what that leaves. If no room is left even so, the node's shard refuses writes.
+// share what that leaves. If no room is left even so, the node's shard refuses writes, and a copy that is
+// not in sync stops growing.
 #pragma once
 
 #include "memory/budget.h"
+#include "memory/data_ceiling.h"
 #include "node/clients/clients.h"
 #include "node/links/links.h"
 #include "node/memory_gauge.h"
@@ -35,7 +37,9 @@ class MemoryKeeper {
   memory::ProcessMeter meter_;
   memory::Budget budget_{meter_};
   MemoryGauge gauge_;
-  bool automatic_ = false;  // Whether maxmemory is.
+  memory::DataCeiling own_ceiling_;       // By this process's limit.
+  memory::DataCeiling machines_ceiling_;  // By what other processes leave.
+  bool automatic_ = false;                // Whether maxmemory is.
 };
 
 }  // namespace quorate::node

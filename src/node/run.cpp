@@ -42,6 +42,7 @@ NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
   const Address address = settings.bound();
   client_listener = os::listen_tcp(os::Endpoint::resolve(address));
   os::keep_alive(client_listener.get(), kClientKeepAlive);
+  os::start_with_small_buffers(client_listener.get());
   const auto bus = os::Endpoint::resolve(address.bus());
   link_listener = os::listen_tcp(bus);
   bus_socket = os::bind_udp(bus);

@@ -187,6 +187,14 @@ void set_option(int socket, int level, int name, int value) {
 
 void limit_window(int socket, int bytes) { set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
 
+void start_with_small_buffers(int listener) {
+  constexpr int kBytes = 16 << 10;
+  constexpr int kUnlocked = 0;
+  if (::setsockopt(listener, SOL_SOCKET, SO_BUF_LOCK, &kUnlocked, sizeof kUnlocked) != 0) return;
+  set_option(listener, SOL_SOCKET, SO_RCVBUF, kBytes / 2);  // The kernel doubles the size, and locks it.
+  set_option(listener, SOL_SOCKET, SO_BUF_LOCK, kUnlocked);
+}
+
 void keep_alive(int socket, std::chrono::seconds after) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(after.count()));

@@ -77,6 +77,9 @@ void give_up_after(int socket, std::chrono::seconds limit);
 // Limits how much the peer may send that is not read yet, until the kernel next enlarges the buffer. A
 // smaller buffer would instead drop packets that the peer was already allowed to send.
 void limit_window(int socket, int bytes);
+// The listener's connections begin with a small receive buffer, which the kernel enlarges only as the process
+// reads much from them. Linux before 5.14 could not enlarge it again, so there this does nothing.
+void start_with_small_buffers(int listener);
 // Lets TCP send a lost packet again after a few milliseconds, in place of 200. Linux before 6.15 ignores it.
 void retransmit_soon(int socket);
 // Whether it is still connecting, or has had to send again and has had no acknowledgement for this long.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRetrySnapshotAfter = 2s;
 constexpr Duration kPollLoadEvery = 1ms;
+constexpr Duration kPollMemoryEvery = 50ms;
 constexpr Duration kLogCommitAfter = 50ms;
 // Finding the keys in a tail holds up the data thread for as long as applying it did.
 constexpr std::uint64_t kLongestRepairedTail = 64 << 20;
@@ -37,6 +38,7 @@ Instant Copy::turn(Instant now, bool contested) {
     loader_.emplace(options_, stream_, disk_, log_index_);
   }
   compaction_.note_data();
+  if (loader_ && outgrown_) return now + kPollMemoryEvery;
   if (loader_) load(now);
   if (loader_) return now;
   tend_old_log(now);

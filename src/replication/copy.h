@@ -60,6 +60,8 @@ class Copy {
   // until this copy leads.
   bool unsaved() const { return !whole_ && stream_.position().tenure && !snapshotter_.awaits_commit(); }
   Room room() const { return compaction_.room(); }
+  bool outgrown() const { return outgrown_; }  // As ShardCopy::set_outgrown.
+  void set_outgrown(bool outgrown) { outgrown_ = outgrown; }
   bool writing_snapshot() const { return compaction_asked_ || !snapshotter_.idle(); }
 
   // Loads and compacts. `contested` is the View's. Returns when to call again.
@@ -188,6 +190,7 @@ class Copy {
   bool whole_ = true;
   bool free_disk_ = false;
   bool unloadable_ = false;
+  bool outgrown_ = false;
   // A snapshot of other data was sent to be published, which cancelling it may be too late to stop.
   bool replacing_old_files_ = false;
 

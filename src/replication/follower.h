@@ -17,6 +17,7 @@ class Follower {
   // Whether the context's View still names the tenure and address that it follows.
   bool current() const;
   Status::Phase phase() const;
+  bool awaits_memory() const { return awaits_memory_; }
 
   // False if the link must be closed.
   bool receive(LinkId link, const wire::Frame& frame, Instant now);
@@ -37,6 +38,7 @@ class Follower {
     Offset end;
   };
 
+  bool in_sync() const;
   Instant tend_link(Instant now);
   Instant connect(Instant now);
   bool is_overruled(const History& history, Offset end);
@@ -82,6 +84,7 @@ class Follower {
     bool caught_up = false;  // The same goes for this.
   } session_;
   Instant heard_at_{};
+  bool awaits_memory_ = false;
 };
 
 }  // namespace quorate::replication

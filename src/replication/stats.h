@@ -34,8 +34,9 @@ struct Stats {
   std::uint64_t backlog_bytes = 0;  // Stream held in memory.
   std::uint64_t log_bytes = 0;
   bool writing_snapshot = false;
-  bool disk_short = false;    // Of room for its next snapshot.
-  bool memory_short = false;  // Its own machine.
+  bool disk_short = false;     // Of room for its next snapshot.
+  bool memory_short = false;   // Its own machine.
+  bool awaits_memory = false;  // To go on loading or catching up.
   Shortage shortage = Shortage::kNone;
   std::int64_t disk_room_besides_free = 0;
   std::optional<std::uint64_t> disk_free_bytes;

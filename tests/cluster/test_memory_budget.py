@@ -1,8 +1,10 @@
 """One budget covers what clients hold in the kernel too, at a node and at a gateway."""
 
 import contextlib
+import re
 import socket
 import ssl
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -72,3 +74,55 @@ def test_unfinished_tls_records_count_for_their_clients(make_cluster, folder, th
         for client in clients:
             socket.socket.sendall(client.socket, beginning)  # This bypasses the encryption.
         wait_until(lambda: counted() >= 100 * 20_000, "the records to count", 20)
+
+
+@pytest.mark.parametrize("through", ["node", "gateway"])
+def test_the_kernel_takes_little_of_a_burst_before_the_server_runs(make_cluster, through):
+    cluster = make_cluster(shards=1, replicas=0)
+    server = cluster.primary() if through == "node" else cluster.add_gateway()
+    request = b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n" + b"x" * 200_000 + b"\r\n"
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(server.connect()) for _ in range(50)]
+        assert all(client.call("PING") == "PONG" for client in clients)
+        server.pause()
+        sent = [client.socket.send(request) for client in clients]
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        server.resume()
+        queued = [int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(f":{server.port:04X}")]
+        assert 0 < max(queued) < 40_000
+        for client, count in zip(clients, sent, strict=True):
+            client.socket.sendall(request[count:])
+            assert client.read() == "OK"
+
+
+def peak_memory(node):
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    peak, files = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) << 10 for name in ("VmHWM", "RssFile"))
+    return peak - files
+
+
+@pytest.mark.slow  # Under a sanitizer, most of a process's memory is the sanitizer's.
+@pytest.mark.parametrize("source", ["its disk", "a full copy", "the stream"])
+def test_a_copy_takes_no_more_data_than_its_memory_holds(make_cluster, in_container, source):
+    small = 128 << 20
+    cluster = make_cluster(shards=1, replicas=2)
+    replica = cluster.replicas()[0]
+    for number in range(150):
+        if number == (90 if source == "the stream" else 149):
+            cluster.wait_healthy()
+            cluster.stop([replica])
+        assert cluster.call("SET", number, "v" * 1_000_000) == "OK"
+    if source == "a full copy":
+        replica.wipe()
+    replica.wrapper = in_container(small)
+    replica.start()
+    wait_until(
+        lambda: any(problem["kind"] == "too-small" for problem in cluster.status()["problems"]), "its report"
+    )
+    assert int(replica.info()["budget_data"]) < small
+    assert peak_memory(replica) < small
+    assert cluster.call("SET", "more", 1) == "OK"
+
+    spare = cluster.add_node(rack=replica.rack)
+    wait_until(lambda: spare in cluster.copies(), "a spare to take its place", 120)
+    cluster.stop([replica])

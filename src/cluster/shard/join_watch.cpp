@@ -19,8 +19,10 @@ void JoinWatch::on(const replication::Advanced& advanced) {
 
 // Another node would do no better.
 bool JoinWatch::must_wait(const Record* record) const {
-  return !record || record->retired() || map_.gone(record->primary()) || !map_.self().staying() ||
-         assignment_.status()->phase == replication::Status::Phase::kLoading ||
+  const bool loads =
+      assignment_.status()->phase == replication::Status::Phase::kLoading &&
+      std::ranges::count(map_.self().vitals.problems, Vitals::kTooSmall, &Vitals::Problem::kind) == 0;
+  return !record || record->retired() || map_.gone(record->primary()) || !map_.self().staying() || loads ||
          assignment_.awaits_turn_to_rebuild();
 }
 

@@ -17,6 +17,7 @@ struct Vitals {
   static constexpr std::string_view kDamaged = "damaged";  // The kind of problem that a recovery shows.
   // That of a node which was told to stop, but stays for the voters' majority.
   static constexpr std::string_view kNeededVote = "needed-vote";
+  static constexpr std::string_view kTooSmall = "too-small";  // Its memory cannot hold its copy.
 
   struct Problem {
     std::string kind;

@@ -66,6 +66,7 @@ void Doors::open(std::vector<os::Fd> inherited, const Accept& on_client, const A
   if (settings_.address && !tcp_) {
     tcp_ = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
     os::keep_alive(tcp_.get(), kClientKeepAlive);
+    os::start_with_small_buffers(tcp_.get());
   }
   if (settings_.http_address && !http_)
     http_ = os::listen_tcp(os::Endpoint::resolve(*settings_.http_address));

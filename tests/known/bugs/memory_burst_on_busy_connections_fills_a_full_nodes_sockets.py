@@ -1,4 +1,5 @@
 """A full node has a container of 256 MiB. While it does not run for a moment, each of 3,000 clients sends 100 KB of a request.
+They have sent such requests before, so the kernel has enlarged their buffers.
 Right outcome: the node and its receive queues stay within the container, which nothing enforces here. The control sends 100 bytes."""
 
 import signal
@@ -11,7 +12,7 @@ containers(SHARE)
 with cluster(shards=1, replicas=0) as (root, (node,)):
     fill(node["port"])
     clients = [C(node["port"]) for _ in range(3000)]
-    assert all(c("PING") == "PONG" for c in clients)
+    assert all(c("EXISTS", "x" * 100_000) == 0 for c in clients)
     signal_all([node], signal.SIGSTOP)
     for c in clients:
         c.s.send(C.encode(("SET", "k", "x" * (100 if CONTROL else 100_000)))[:-10])
