@@ -1,9 +1,23 @@
 # A burst of large writes made a healthy primary hand over
 
-**Found by** the full CI, once the logger drill sent its 1,000 filler values in one burst again. That form had passed seven runs.
+**Found by** the full CI, once the logger drill sent its 1,000 filler values in one burst again. It then showed in one of three runs on a busy machine.
 
-**How it showed.** The shard's primary handed over during the burst, with no fault, and the filler got `MOVED`. No write was lost.
+**How it showed.** The primary handed over during the burst, since "its answers often took 9 ms, where a replica took 1 ms", and the filler got `MOVED`.
+With every machine's link held to 25 MB/s, the filler got `TRYAGAIN` instead, in four runs of four.
 
-**Cause.** It is not traced. The burst may swamp the drill's relay, so that the primary looks slow.
+**Causes.**
 
-**State.** The bug is open. The drill is back in the form of 0.3.0, which hides it. `prototypes/logger-drill-burst.patch` has the strict form, which has yet to become an expected failure beside the other.
+1. A primary sends its stream once for each replica, and its answers to echoes queued behind that. The replica that it was compared with sent little.
+2. A primary ran up to 32 MiB of writes ahead of its followers, whatever the network's speed. One round then took longer than `hold-time`.
+
+**Fixes.**
+
+1. A fault never makes a link carry more. So while a primary delivers over twice its usual stream, its echoes say so, and the examination ends.
+2. Writes wait once what is on its way would take 250 ms at the recent rate, and is over 2 MiB.
+
+**Cost.** A primary that falls sick during a surge, and still delivers twice its usual stream, stays for up to 85 s longer. A replica of 0.3.0 ignores the new field of the echo. The second rule's effect on peak throughput was not measured.
+
+**Tests.** The drills `write-burst` and `logger-power-cuts`, `surge_test.cpp`, and `HeavyWrites.APrimaryThatFallsSickUnderThemIsStillReplaced`.
+A story of the burst was tried first. The simulator's TCP keeps one packet in flight on a capped link, so it builds no queue.
+
+**What remains, by reading.** A load that fills the link for over 85 s, or grows to that slowly, looks the same as a capped link. Its primary may then hand over.

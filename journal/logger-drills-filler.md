@@ -4,4 +4,4 @@ The drill had gone from 1,000 values in one pipeline to 320 that were sent singl
 
 It now sends 1,000 in one pipeline with no retry, and demands the same primary afterwards. It passed 6 runs of 6, on four cores that four simulators kept busy. The first failure did not repeat, so its cause is still unproved.
 
-The burst then failed in the full CI, and was taken back. [That bug](bug-burst-hands-a-shard-over.md) is open.
+The burst then failed in the full CI. [That bug](bug-burst-hands-a-shard-over.md) is fixed, and the burst is back.

@@ -5,14 +5,16 @@
 namespace quorate::drill {
 namespace {
 
-// A full copy then takes over 20 s, and begins anew after each fault.
+// A full copy then takes about a minute, and begins anew after each fault.
 constexpr std::size_t kFillerValueBytes = 64 << 10;
-constexpr std::size_t kFillerValues = 320;
+constexpr std::size_t kFillerValues = 1000;
 constexpr std::size_t kCappedBytesPerSecond = 1 << 20;
+constexpr std::size_t kSlowBytesPerSecond = 25'000'000;
 
-// Returns the shard as it then is. A busy machine may change its primary meanwhile.
+// The values come in one burst, which must cost the shard neither a write nor its primary.
 View::Shard fill_any_shard(Drill& drill) {
-  const SlotSet slots = drill.any_shard().slots;
+  const View::Shard before = drill.any_shard();
+  const SlotSet& slots = before.slots;
   std::vector<client::Command> writes;
   for (unsigned number = 0; writes.size() < kFillerValues; ++number) {
     const std::string key = fmt::format("filler:{}", number);
@@ -21,18 +23,15 @@ View::Shard fill_any_shard(Drill& drill) {
     std::ranges::generate(value, [&] { return static_cast<char>(drill.random()); });
     writes.push_back({"SET", key, std::move(value)});
   }
-  drill.expect("recovery", "the shard to be filled", kHealingLimit, [&]() -> std::optional<std::string> {
-    try {
-      // One at a time, since all at once would swamp the network's relay.
-      for (const client::SlotMap map = drill.slot_map(); !writes.empty(); writes.pop_back())
-        pipeline(map, drill.fleet.access(), {writes.back()});
-    } catch (const client::RefusedError& error) {
-      return error.what();
-    }
-    return std::nullopt;
-  });
+  pipeline(drill.slot_map(), drill.fleet.access(), writes);
   drill.heal();
-  return *std::ranges::find(drill.view().shards, slots, &View::Shard::slots);
+  const View::Shard after = *std::ranges::find(drill.view().shards, slots, &View::Shard::slots);
+  drill.expect("recovery", "the filled shard to have kept its primary", 0s,
+               [&]() -> std::optional<std::string> {
+                 return after.primary() == before.primary() ? std::nullopt
+                                                            : std::optional<std::string>("it has another");
+               });
+  return after;
 }
 
 // Returns the logger's node.
@@ -76,16 +75,30 @@ void third_failures(Drill& drill) {
   drill.heal();
 }
 
+// All machines have the same link, so another primary would do no better.
+void slow_network_burst(Drill& drill) {
+  for (const std::size_t node : drill.fleet.all()) {
+    const Nodes one{node};
+    drill.fleet.damage({.from = one, .to = drill.fleet.all() - one, .bytes_per_second = kSlowBytesPerSecond},
+                       one);
+  }
+  drill.hold(2s);
+  fill_any_shard(drill);
+}
+
 }  // namespace
 
 Scenarios logger_scenarios() {
-  return {{"logger-power-cuts",
-           "while a shard rests on a logger, cut its primary's power, then everyone's, then lose the primary",
-           third_failures,
-           Scenario::kRoot,
-           5,
-           1,
-           {"restart-wait=1s", "restart-without-silent=yes"}}};
+  return {
+      {"logger-power-cuts",
+       "while a shard rests on a logger, cut its primary's power, then everyone's, then lose the primary",
+       third_failures,
+       Scenario::kRoot,
+       5,
+       1,
+       {"restart-wait=1s", "restart-without-silent=yes"}},
+      {"write-burst", "send one shard a burst of large writes over a slow network; it must keep its primary",
+       slow_network_burst, Scenario::kRoot}};
 }
 
 }  // namespace quorate::drill

@@ -270,6 +270,9 @@ struct Sluggish {
   Duration bar;  // A shorter round trip is nothing unusual for this shard.
 };
 
+// The primary's own stream explains its delays; see Surge. It is repeated while that lasts.
+struct Surging {};
+
 // Every follower is late, or this primary's disk is failing: ask a follower to take over and drop this copy.
 struct Abdicate {
   Tenure tenure;
@@ -322,6 +325,6 @@ struct Logged {
 };
 
 using Report = std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded,
-                            Note, Advanced, Confirm, Logged>;
+                            Note, Advanced, Confirm, Logged, Surging>;
 
 }  // namespace quorate::replication

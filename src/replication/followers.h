@@ -6,6 +6,7 @@
 
 #include "replication/eviction_policy.h"
 #include "replication/follower_links.h"
+#include "replication/health/surge.h"
 #include "replication/logger_link.h"
 
 namespace quorate::replication {
@@ -79,6 +80,8 @@ class Followers {
   void drop_useless_links(Instant now);
   bool is_near(const wire::Ack& acked, Instant now) const;
   void admit(const FollowerLinks::Link& link, bool slots_arrive, Instant now);
+  std::optional<Offset> delivered() const;
+  void watch_for_surge(Instant now);
   void judge(Instant now);
   bool only_reads_possible(Instant now) const;
 
@@ -87,6 +90,8 @@ class Followers {
   WaitSet wait_set_;
   FollowerLinks links_{context_, wait_set_};
   EvictionPolicy policy_;
+  Surge surge_;
+  Instant report_surge_at_{};
   CompactionTurns compaction_turns_;
   LoggerLink logger_{context_, rounds_, wait_set_, policy_.clock()};
   Offset sync_to_;

@@ -100,7 +100,7 @@ class Flood:
         return [reply for reply in replies if isinstance(reply, Error)]
 
     def wait_for_shedding(self, count=200):
-        wait_until(lambda: len(self.errors()) >= count, "requests to be shed", 60)
+        wait_until(lambda: len(self.errors()) >= count, "requests to be shed", 20)
 
 
 def outlast_the_first_election():
@@ -184,6 +184,19 @@ def test_loaders_that_outrun_the_shard_are_only_slowed(server):
     assert loader.errors() == []
 
 
+def test_a_line_of_long_commands_is_only_a_wait(cluster):
+    """After each of them, the primary confirms that it still leads before it runs the next."""
+    work = "local stop = os.clock() + 0.55 while os.clock() < stop do end return 1"
+
+    def ask(_):
+        with primary.connect(90) as client:
+            return client.call("EVAL_RO", work, 1, "fares")
+
+    primary = cluster.primary()
+    with ThreadPoolExecutor(10) as pool:
+        assert list(pool.map(ask, range(10))) == [1] * 10
+
+
 def test_an_exempt_user_waits(cluster, server):
     assert cluster.primary().call("CONFIG", "SET", "never-shed", "other, flood") == "OK"
     outlast_the_first_election()
@@ -196,7 +209,7 @@ def test_an_exempt_user_waits(cluster, server):
 
 def test_a_failover_and_its_backlog_are_only_a_wait(cluster):
     gateway, old = cluster.add_gateway(), cluster.primary()
-    with Flood(gateway, load=0.4, retries=1) as clients:
+    with Flood(gateway, load=0.4) as clients:
         wait_until(lambda: all(clients.replies.values()), "the first replies")
         for node in cluster.nodes:
             node.pause()
@@ -218,7 +231,7 @@ def test_a_client_that_turns_its_replies_off_amid_refusals_is_closed(cluster):
                 self.replies[key].append([self.connections[key].read()])
 
     with pytest.raises(ConnectionError), QuietFlood(cluster.primary(), batch) as flood:
-        wait_until(lambda: any(task.done() for task in flood.tasks), "a connection to be closed", 60)
+        wait_until(lambda: any(task.done() for task in flood.tasks), "a connection to be closed", 20)
 
 
 def test_loaders_that_close_their_end_behind_a_batch_are_only_slowed(server):

@@ -150,6 +150,7 @@ std::string words(const World& world, const Report& report) {
           [](const replication::Sluggish& sluggish) {
             return fmt::format("sluggish, with symptom {}", static_cast<int>(sluggish.symptom));
           },
+          [](const replication::Surging&) { return std::string("surging"); },
           [](const Abdicate&) { return std::string("abdicate"); },
           [](const Paused& held) { return "held " + brief(held.id); },
           [](const TransferEnded& ended) {

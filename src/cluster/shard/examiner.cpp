@@ -9,6 +9,7 @@ namespace {
 
 constexpr unsigned kRequestRepeats = 25;      // The path may be down for a while. The first echo ends them.
 constexpr std::size_t kEchoesPerSurvey = 16;  // Of all records.
+constexpr Duration kSurgeLasts = 500ms;       // After the last report of it.
 
 using replication::Symptom;
 
@@ -33,6 +34,8 @@ void Examiner::on(const replication::Sluggish& sluggish) {
   repeats_left_ = kRequestRepeats;
   repeat_at_ = timers_.now();
 }
+
+void Examiner::on(const replication::Surging&) { surging_until_ = timers_.now() + kSurgeLasts; }
 
 // A stream that waits to send one packet again counts few losses, so the echoes may show them first.
 void Examiner::heed_own_losses() {
@@ -104,8 +107,13 @@ void Examiner::begin(const Record& record) {
 void Examiner::on(const Sender& from, const Echo& echo) {
   if (!echo.answer && echo.request == request_.serial) repeats_left_ = 0;
   if (!echo.answer)
-    return outbox_.reply(from, Echo{.examination = echo.examination, .number = echo.number, .answer = true});
+    return outbox_.reply(from, Echo{.examination = echo.examination,
+                                    .number = echo.number,
+                                    .answer = true,
+                                    .surging = !timers_.reached(surging_until_)});
   if (!examination_ || echo.examination != examinations_) return follower_check_.on(from, echo);
+  if (echo.surging && from.node == examination_->ends[PathTest::kSuspect] && !examination_->convicted)
+    return examination_.reset();
   for (const PathTest::Path path : {PathTest::kSuspect, PathTest::kControl}) {
     if (from.node == examination_->ends[path]) examination_->test.answered(path, echo.number, timers_.now());
   }

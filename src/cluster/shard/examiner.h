@@ -34,6 +34,7 @@ class Examiner {
 
   // In the primary.
   void on(const replication::Sluggish& sluggish);
+  void on(const replication::Surging&);
   void on(const Sender& from, const StepDown& request);
   // In the candidate.
   void on(const Sender& from, const Examine& examine);
@@ -83,6 +84,7 @@ class Examiner {
   Examine request_;
   unsigned repeats_left_ = 0;
   Instant repeat_at_{};
+  Instant surging_until_{};
 
   std::optional<Examination> examination_;
   std::uint32_t examinations_ = 0;

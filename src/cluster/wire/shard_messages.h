@@ -126,7 +126,8 @@ struct Echo {
   std::uint32_t number = 0;
   std::uint32_t request = 0;  // The serial of the last Examine that the sender has had.
   bool answer = false;
-  QUORATE_FIELDS(examination, number, request, answer)
+  bool surging = false;  // The answer has queued behind its sender's own stream, so its delay proves nothing.
+  QUORATE_FIELDS(examination, number, request, answer, surging)
 };
 
 // From the candidate: a planned hand-over will not do, so ask to be replaced.

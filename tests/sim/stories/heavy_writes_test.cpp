@@ -58,6 +58,16 @@ STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
   story.heal();
 }
 
+STORY(HeavyWrites, APrimaryThatFallsSickUnderThemIsStillReplaced) {
+  Story story(with_wide_links(1));
+  const NodeNumber sick = story.primary(0);
+  Writers writers(story, 0, 1);
+  writers.write_until([] { return false; }, 3s);
+  story.network.impair({sick}, story.all_but({sick}), {.loss = 0, .least_delay = 20ms}, true);
+  EXPECT_TRUE(writers.write_until([&] { return story.primary(0) != sick; }, 2s));
+  story.heal();
+}
+
 STORY(HeavyWrites, ACopyOnAVeryNarrowLinkComesBack) {
   Story story(with_wide_links(1));
   const NodeNumber away = story.candidate(0);
