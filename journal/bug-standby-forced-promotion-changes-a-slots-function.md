@@ -6,7 +6,7 @@
 
 **Cause.** A shard of the standby had one library for the slots of several source shards.
 
-**Fix.** A table of variants keeps the displaced code for its slots, and `FCALL` reads it. The table goes with moves at the standby, and to a later standby. A slot that moves at the source takes the code of a slot that already follows its new shard. If this shard of the standby has no such slot, the moved slot takes the latest code, since the feed does not repeat a library after a move.
+**Fix.** A table of variants keeps the displaced code for its slots, and `FCALL` reads it. The table goes with moves at the standby, and to a later standby. A first version also guessed the code of a slot that moves at the source. That was needless, since the feed sends such a slot its new shard's library.
 
 **Test.** `test_standby_functions.py`.
 

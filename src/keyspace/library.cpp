@@ -69,7 +69,7 @@ class Import final : public replication::LibraryImport {
   void keep_functions(const SlotSet& moved, std::string& entries) const {
     const SlotSet following =
         pairings_from(library_value(source_, kPairingsKey)).where(std::mem_fn(&Pairing::is_standby), moved);
-    if (following.empty()) return describe_variants_like(target_, moved, {}, entries);
+    if (following.empty()) return drop_variants(moved, entries);
     source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
       if (!may_vary(item->key())) return;
       const std::string_view theirs = library_value(source_, item->key()),
@@ -78,6 +78,16 @@ class Import final : public replication::LibraryImport {
       variants.take(variants_of(source_, item->key()), moved);
       if (!own.empty() && own != theirs)
         variants.set(variants.where(std::mem_fn(&std::string::empty), moved), std::string(theirs));
+      describe_variants(target_, item->key(), variants, entries);
+    });
+  }
+
+  // The slots may have been here before.
+  void drop_variants(const SlotSet& moved, std::string& entries) const {
+    target_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+      if (!may_vary(item->key())) return;
+      Variants variants = variants_of(target_, item->key());
+      variants.set(moved, "");
       describe_variants(target_, item->key(), variants, entries);
     });
   }
@@ -124,16 +134,6 @@ void describe_variants(const Store& store, std::string_view key, const Variants&
                        std::string& entries) {
   if (variants != variants_of(store, key))
     describe_library_value(variants_key(key), variants.empty() ? "" : encoded(variants), entries);
-}
-
-void describe_variants_like(const Store& store, const SlotSet& slots, const SlotSet& model,
-                            std::string& entries) {
-  store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
-    if (!item->key().starts_with(static_cast<char>(LibraryKey::kVariants))) return;
-    Variants variants = variants_of(store, item->key().substr(1));
-    variants.set(slots, model.empty() ? "" : variants.at(model.ranges().front().first));
-    describe_variants(store, item->key().substr(1), variants, entries);
-  });
 }
 
 std::string_view library_value(const Store& store, std::string_view key) {

@@ -41,9 +41,6 @@ Variants variants_of(const Store& store, std::string_view key);
 // Appends nothing if the store has just those.
 void describe_variants(const Store& store, std::string_view key, const Variants& variants,
                        std::string& entries);
-// Gives `slots` the values of the first slot of `model`, or the latest values if that is empty.
-void describe_variants_like(const Store& store, const SlotSet& slots, const SlotSet& model,
-                            std::string& entries);
 
 // The target gets the scripts that it lacks, each library that shares no name with what it has or had, and
 // the pairings, cursors, variants and holds of migrations of the slots that move.

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/testing.h"
 #include "keyspace/foreign_entries.h"
-#include "keyspace/library.h"
 
 namespace quorate::standby {
 namespace {
@@ -85,7 +84,6 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
                             const Address& sender) {
   // The feed goes on after the copy that was refused, until the halt ends this Mirror.
   if (!halting_.empty()) return Taken::kWell;
-  if (batch.cursor && !replaces) follow_move(batch.slots, batch.cursor->place.shard);
   if (!keyspace::apply_foreign(data_, batch.slots, entries, replaces, group_)) return Taken::kUnreadable;
   unemptied_ = unemptied_ - batch.slots;
   if (!batch.cursor) return Taken::kWell;
@@ -97,19 +95,6 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
   cursors_.set(batch.slots, batch.cursor);
   owed_.push_back({sender, {own_, batch.slots, *batch.cursor}});
   return Taken::kWell;
-}
-
-// Slots that have moved at the source run the functions of their new shard.
-void Mirror::follow_move(const SlotSet& slots, ShardId shard) {
-  const SlotSet moved =
-      cursors_.where([&](const auto& cursor) { return cursor && cursor->place.shard != shard; }, slots);
-  if (moved.empty()) return;
-  const SlotSet there =
-      cursors_.where([&](const auto& cursor) { return cursor && cursor->place.shard == shard; });
-  std::string entries;
-  keyspace::describe_variants_like(data_.store(), moved, there, entries);
-  QUORATE_CHECK(data_.apply(entries));
-  group_ += entries;
 }
 
 bool Mirror::lost(const SlotSet& slots) {

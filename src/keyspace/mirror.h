@@ -65,7 +65,6 @@ class Mirror {
 
   Taken stage(const feed::Batch& batch, const Address& sender);
   Taken apply(const feed::Batch& batch, std::string_view entries, bool replaces, const Address& sender);
-  void follow_move(const SlotSet& slots, ShardId shard);
   SlotSet not_to_replace(const SlotSet& slots, feed::Lineage copied) const;
   SlotSet next_to_stage() const;
   void describe_tables(const SlotSet& incoming);

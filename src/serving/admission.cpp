@@ -42,6 +42,8 @@ std::optional<Refusal> Admission::earlier_refusal(const Client& client, const Ne
       QUORATE_BROKEN("S6_order"))
     return std::nullopt;
   const auto holds_back = [&](const Refusal& refusal) {
+    // The client has since done as that refusal said.
+    if (refusal.reason == Reason::kStandbyRead && need.may_be_stale && !need.write) return false;
     return !(refusal.slot && router_.has_moved(*refusal.slot)) &&
            !(refusal.reason == Reason::kOutOfMemory && need.may_overtake);
   };

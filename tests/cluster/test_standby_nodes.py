@@ -173,3 +173,13 @@ def test_no_stale_read_passes_over_all_due_fields_each_time(make_cluster):
         started = time.monotonic()
         assert reader.pipeline(list(reads) * 2000) == list(reads.values()) * 2000
         assert time.monotonic() < started + 10
+
+
+def test_stalereads_counts_behind_a_refused_read_of_its_pipeline(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    confirm(source, "SET", "a", "1")
+    for first in [("KEYS", "*"), ("GET", "a")]:
+        with standby.primary().connect() as client:
+            refused, *rest = client.pipeline([first, ("STALEREADS",), ("GET", "a")])
+        assert refused.code == "STANDBY" and rest == ["OK", "1"]
