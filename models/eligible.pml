@@ -54,6 +54,11 @@ hidden byte no_lost_write, no_stale_reply, no_dead_write, a_copy_may_lead, i;
 #else                           /* FIX: only the primary's own tenure may lie beyond that */
 #define REACHES(r) (has[me] == r.floor || follows[me] == r.tenure && SUB(r.floor, has[me]))
 #endif
+#ifdef BREAK_S18_INHERITED      /* an heir's record names only what its predecessor had shown */
+#define SHOWN_BY(term) NOW.tenure
+#else
+#define SHOWN_BY(term) term
+#endif
 #define ELIGIBLE(r) (IN(me, r.eligible) && REACHES(r))
 
 inline choose(leader, term, members) {
@@ -61,10 +66,11 @@ inline choose(leader, term, members) {
 #ifndef BREAK_S18_ENDS
   if :: COUNT(members) >= 2 -> i = 0 :: else fi;
 #endif
-  if :: term != NOW.tenure -> i = 0 :: else fi;
+  /* An heir lists the others only if it was in sync, and is still running. */
+  if :: term != NOW.tenure -> i = (running && IN(leader, NOW.sync) -> i & NOW.sync : 0) :: else fi;
   CHECK(a_copy_may_lead, term != NOW.tenure || COUNT(members | i) >= 2);
   rec[newest + 1].primary = leader; rec[newest + 1].tenure = term; rec[newest + 1].sync = members;
-  rec[newest + 1].floor = (i == 0 -> 0 : (NOW.eligible == 0 -> visible[term] : NOW.floor));
+  rec[newest + 1].floor = (i == 0 -> 0 : (NOW.eligible == 0 -> visible[SHOWN_BY(term)] : NOW.floor));
   rec[newest + 1].eligible = i; newest++; i = 0;
   printf("> record %d: primary %d, in sync %d, eligible %d\n", newest, leader, NOW.sync, NOW.eligible)
 }
@@ -122,6 +128,7 @@ inline lead(r) {
 
 proctype Copy(byte me) {
   byte k;
+  bool running;
   do
   :: d_step { LEADS && !ALONE(MINE) && writes < WRITES; has[me] = has[me] | BIT(writes); writes++;
               stream[MINE.tenure] = has[me] }
@@ -141,11 +148,16 @@ proctype Copy(byte me) {
   :: atomic {
        !cold && NOW.primary != me && (IN(me, NOW.sync) || ELIGIBLE(NOW)) && newest < RECORDS - 1;
        if :: k = BIT(me) :: k = (NOW.sync & ~BIT(NOW.primary)) | BIT(me) fi;
+       if :: running = true :: skip fi;
        d_step {
          CHECK(no_lost_write, SUB(shown, has[me]));
          stream[newest + 1] = has[me]; visible[newest + 1] = has[me]; follows[me] = newest + 1;
-         choose(me, newest + 1, k); k = 0; known[me] = newest; unsettled = unsettled & ~BIT(me)
+         choose(me, newest + 1, k); k = 0; running = false; known[me] = newest; unsettled = unsettled & ~BIT(me)
        }
+     }
+  :: d_step {                   /* it cuts its log back to what the lone primary inherited */
+       !cold && IN(me, MINE.eligible) && follows[me] < MINE.tenure && SUB(MINE.floor, has[me]);
+       has[me] = MINE.floor
      }
   EACH(3, change)
   EACH(RECORDS, learn)

@@ -62,6 +62,8 @@ hidden byte i, no_lost_write, one_chain, comes_back;
 #define LATEST(n)    (IS(n, HAS) || !(IN(0, up) && IS(0, HAS) || IN(1, up) && IS(1, HAS) || IN(2, up) && IS(2, HAS)))
 #ifdef BREAK_F4_SILENT
 #define MAY_STAND(n) (IN(n, trusted) && IS(n, NAMED) && (IN(n, live) || LATEST(n)))
+#elif defined(BREAK_F5_SPARES)                  /* the older folders know node 2 only as a spare */
+#define MAY_STAND(n) (IN(n, trusted) && IS(n, NAMED) && (IN(n, live) || SUB(3, up) && LATEST(n)))
 #else
 #define MAY_STAND(n) (IN(n, trusted) && IS(n, NAMED) && (IN(n, live) || up == ALL && LATEST(n)))
 #endif

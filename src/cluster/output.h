@@ -53,6 +53,7 @@ struct FoundSeal {
   };
   Match match = Match::kUnknown;
   std::optional<std::string> state;  // The last Output::seal.
+  bool traced = false;  // An overwrite in place from before the seal's last save would have shown.
 };
 
 using RequestId = std::uint64_t;

@@ -21,8 +21,9 @@ constexpr mode_t kPrivate = 0600;
 
 std::string contents(const std::string& path) { return os::read_file_if_present(path).value_or(""); }
 
-void write_and_sync(const os::Fd& file, std::string_view bytes, const std::string& path) {
-  for (std::size_t done = 0; done < bytes.size();) {
+void write_and_sync(const os::Fd& file, std::string_view bytes, const std::string& path,
+                    std::size_t from = 0) {
+  for (std::size_t done = from; done < bytes.size();) {
     done +=
         os::checked(::pwrite(file.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(done)),
                     "writing " + path);
@@ -130,6 +131,7 @@ std::optional<std::string> TwinFile::load() {
     if (!saved || saved->generation % 2 != side || saved->generation < generation_) continue;
     generation_ = saved->generation;
     loaded_ = saved->value;
+    loaded_from_repeat_ = saved->at > 0;
   }
   return loaded_;
 }
@@ -158,7 +160,15 @@ void TwinFile::write(std::string_view value, std::uint64_t generation) {
     reserved_ = std::max(least_reserved_, 2 * bytes.size());
     for (const os::Fd& side : sides_) ::posix_fallocate(side.get(), 0, static_cast<off_t>(reserved_));
   }
-  write_and_sync(sides_[generation % 2], bytes, path(generation % 2));
+  const auto write_part = [&](std::size_t from, std::size_t to) {
+    write_and_sync(sides_[generation % 2], std::string_view(bytes).substr(0, to), path(generation % 2), from);
+  };
+  if (generation != generation_) return write_part(0, bytes.size());
+  // No other file has this value, so one sound copy of it stays while the other is written.
+  const std::size_t repeat = bytes.size() - once;
+  if (!loaded_from_repeat_) write_part(repeat, bytes.size());
+  write_part(0, repeat);
+  if (loaded_from_repeat_) write_part(repeat, bytes.size());
 }
 
 void TwinFile::make() {

@@ -59,7 +59,8 @@ class TwinFile {
   bool named_ = false;  // Both files exist, and their names are synced.
   std::uint64_t generation_ = 0;
   std::optional<std::string> loaded_;  // What load() chose, until it is known to be synced.
-  std::size_t reserved_ = 0;           // In each file.
+  bool loaded_from_repeat_ = false;
+  std::size_t reserved_ = 0;  // In each file.
 };
 
 }  // namespace quorate::node

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/entry.h"
+#include "keyspace/list/partial_lists.h"
 #include "os/worker.h"
 #include "replication/stream.h"
 #include "storage/archive.h"
@@ -136,10 +137,12 @@ bool OverruledStore::step(const replication::Overruled& data, Instant now) {
 // Effects apply to any data, so a restore gives each key as far as these writes have made it.
 bool OverruledStore::step(const replication::OverruledTail& tail, Instant now) {
   const auto open = [&]() -> replication::EntrySource {
-    return [slots = tail.slots, source = tail.open()](std::string& entries) {
-      std::string run;
+    return [slots = tail.slots, source = tail.open(),
+            lists = keyspace::PartialLists()](std::string& entries) mutable {
+      std::string run, kept;
       const bool last = source(run);
-      append_entries_of(slots, run, entries);
+      append_entries_of(slots, run, kept);
+      lists.rewrite(kept, entries);
       return last;
     };
   };

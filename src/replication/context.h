@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "base/testing.h"
 #include "replication/copy.h"
 #include "replication/host.h"
 #include "replication/standing.h"
@@ -27,6 +28,13 @@ struct Context {
   // Ends the copy, and starts an empty one under a new id.
   void discard_copy(bool free_disk) { copy.discard(CopyId(random.nonzero()), free_disk); }
 
+  // The View's tenure lacks committed writes of that one. Unless an operator gave them up, its shard stops.
+  void expose(Tenure writer) {
+    if (view->fourth_level && view->recovery <= writer && !QUORATE_BROKEN("F6_stops")) exposed = view->tenure;
+  }
+  // Meanwhile the copy keeps its data, which the operator may prefer.
+  bool awaits_recovery() const { return exposed && view->recovery <= exposed && !view->slots.empty(); }
+
   const Timing& timing() const { return options.timing; }
   bool doubts_role() const { return !standing.is_vouched_for(view->recovery); }
 
@@ -43,6 +51,8 @@ struct Context {
   // that was.
   std::optional<SlotSet> overruled;
   Position set_aside_at;
+  Tenure exposed;           // The last of this shard that was found to lack committed writes (F6).
+  History primary_history;  // Of the last primary that has answered this copy, or its own as the primary.
   Duration pace{};          // The least time between a primary's rounds.
   std::uint64_t users = 0;  // As ShardCopy::users.
   Standing standing;

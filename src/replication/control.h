@@ -83,6 +83,10 @@ struct View {
   std::optional<TailSource> splice;  // While the shard has no live copy: a tail for this copy to append (L4).
   bool wants_no_copy = false;        // It has them all, well placed, and none is about to leave.
   Tenure recovery;                   // That an operator's latest recovery began, or zero.
+  Epoch cold_from;                   // The voters may have forgotten records from before this (R2).
+  bool fourth_level = false;         // Every node stops a shard that is exposed (F6).
+  // While the shard has no live copy: this one is eligible, once it has cut its log back to here (S18).
+  std::optional<Position> cut_at;
 
   bool lacks_full_copies() const { return in_sync.size() < min_copies; }
   bool takes_writes() const { return !lacks_full_copies() || logger; }
@@ -173,8 +177,13 @@ struct DropTail {
   CopyId logger;
 };
 
+// The stream of the View's shard was once committed up to here.
+struct Reached {
+  Position committed;
+};
+
 using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew, Confirmed,
-                           DropTail, TailRevived>;
+                           DropTail, TailRevived, Reached>;
 
 // ---- Reports: from the copy to the agent ----
 
@@ -219,9 +228,11 @@ struct Status {
   std::optional<TailSummary> tail;
   std::vector<Spliced> spliced;  // Emptied once it follows or leads.
   bool followed = false;         // It leads, and a feed of its changes has been read lately.
+  Tenure exposed;                // As in Context.
+  Tenure tail_compared_with;     // The last whose history its tail has been held against (L7).
 
   QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked,
-                 holding, obeyed, tail, spliced, followed)
+                 holding, obeyed, tail, spliced, followed, exposed, tail_compared_with)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/entry.h"
+
 namespace quorate::replication {
 
 void History::begin(Tenure tenure, CopyId primary, Offset start) {
@@ -18,8 +20,10 @@ Position History::position(Offset end) const {
   return position;
 }
 
-std::size_t History::openings(Offset from, Offset to) const {
-  return std::ranges::count_if(eras_, [&](const Era& era) { return from <= era.start && era.start < to; });
+bool History::has_writes(Offset from, Offset to) const {
+  const std::size_t openings =
+      std::ranges::count_if(eras_, [&](const Era& era) { return from <= era.start && era.start < to; });
+  return to > from + kEntryHeaderSize * openings;
 }
 
 Offset History::end_of(std::size_t era, Offset end) const {

@@ -19,8 +19,8 @@ class History {
   void begin(Tenure tenure, CopyId primary, Offset start);
   Tenure latest() const { return eras_.empty() ? Tenure() : eras_.back().tenure; }
   Position position(Offset end) const;
-  // How many tenures begin in this part of the stream.
-  std::size_t openings(Offset from, Offset to) const;
+  // Whether this part of the stream has more than the empty entries that open tenures.
+  bool has_writes(Offset from, Offset to) const;
   // Whether it would still list that tenure, had its stream come through it.
   bool reaches_back_to(Tenure tenure) const {
     return !eras_.empty() && (eras_.front().start == Offset() || eras_.front().tenure <= tenure);

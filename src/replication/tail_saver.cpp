@@ -44,24 +44,48 @@ EntrySource entries_of_tail(Context& context, std::optional<TailReader>& reader,
 
 }  // namespace
 
-void TailSaver::on(const TailRevived& revived) {
+void TailSaver::save(const SlotSet& slots) {
   Tail& tail = context_.copy.tail();
-  if (!tail.id() || tail.id() == saved_ || tail.facts().shard != revived.shard || QUORATE_BROKEN("L7_saved"))
-    return;
-  const Position end = tail.facts().history.position(tail.synced_end());
-  const std::optional<SlotSet> slots = slots_overruled(revived.revivals, end);
-  if (!slots || tail.synced_end() == tail.facts().start) return;
+  if (tail.id() == saved_ || tail.synced_end() == tail.facts().start) return;
   logger_.stop();
   tail.pin();
   saved_ = tail.id();
-  context_.note("a recovery of shard {} gave up writes that this node has logged; setting them aside",
-                revived.shard.value);
-  saving_ = {revived.shard, end, *slots,
+  context_.note("shard {} has gone on without writes that this node has logged; setting them aside",
+                tail.facts().shard.value);
+  saving_ = {tail.facts().shard, tail.facts().history.position(tail.synced_end()), slots,
              std::bind_front(entries_of_tail, std::ref(context_), std::ref(reader_),
                              first_entry_of_tail(context_.copy))};
 }
 
+void TailSaver::on(const TailRevived& revived) {
+  const Tail& tail = context_.copy.tail();
+  if (!tail.id() || tail.facts().shard != revived.shard || QUORATE_BROKEN("L7_saved")) return;
+  const Position end = tail.facts().history.position(tail.synced_end());
+  if (const std::optional<SlotSet> slots = slots_overruled(revived.revivals, end)) save(*slots);
+}
+
+// As R4 does for a copy.
+void TailSaver::compare() {
+  const Tail& tail = context_.copy.tail();
+  const History& history = context_.primary_history;
+  const std::optional<View>& view = context_.view;
+  const log::TailMarked& own = tail.facts();
+  if (!own.id || !view || view->shard != own.shard || history.latest() != view->tenure ||
+      compared_with() == view->tenure)
+    return;
+  compared_ = own.id;
+  compared_with_ = view->tenure;
+  const Offset shared = history.shared(tail.synced_end(), own.history, tail.synced_end());
+  if (shared == Offset() || QUORATE_BROKEN("L7_saved")) return;
+  const bool lacks_committed = own.history.has_writes(shared, std::min(own.commit, tail.synced_end()));
+  if (lacks_committed) context_.expose(own.history.latest());
+  // No commit mark covers the last writes, and voters that were rolled back may have forgotten this logger.
+  if (lacks_committed || (own.epoch < view->cold_from && own.history.has_writes(shared, tail.synced_end())))
+    save(SlotSet::all());
+}
+
 bool TailSaver::turn() {
+  compare();
   // The log can be read back only once this run has synced it.
   if (!saving_ || context_.copy.loading() || context_.copy.disk().failing()) return false;
   if (!context_.host.set_tail_aside(*saving_)) return false;

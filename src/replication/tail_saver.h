@@ -1,4 +1,4 @@
-// Has the Host set a tail aside, if a recovery has overruled any of its writes (L7). The tail is pinned
+// Has the Host set a tail aside, if its shard has gone on without any of its writes (L7). The tail is pinned
 // meanwhile, so nothing drops, replaces or compacts it.
 #pragma once
 
@@ -15,13 +15,19 @@ class TailSaver {
 
   void on(const TailRevived& revived);
   bool turn();  // True if it has just let the tail go.
+  Tenure compared_with() const { return compared_ == context_.copy.tail().id() ? compared_with_ : Tenure(); }
 
  private:
+  void compare();
+  void save(const SlotSet& slots);
+
   Context& context_;
   Logger& logger_;
   std::optional<OverruledTail> saving_;
   std::optional<TailReader> reader_;  // Here, since the Host may outlive the Disk.
   CopyId saved_;
+  CopyId compared_;
+  Tenure compared_with_;
 };
 
 }  // namespace quorate::replication

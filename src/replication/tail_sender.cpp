@@ -13,21 +13,48 @@ bool TailSender::receive(LinkId link, const wire::Frame& frame) {
   if (!serves(link)) return seal(link, std::get<wire::Seal>(frame));
   Reader& reader = readers_.at(link);
   const auto* ack = std::get_if<wire::Ack>(&frame);
-  if (ack == nullptr || reader.wanted || ack->end >= reader.tail.end()) return false;
+  if (ack == nullptr || reader.wanted || ack->end >= (reader.tail ? reader.tail->end() : reader.held.offset))
+    return false;
   reader.wanted = ack->end;
   return true;
+}
+
+void TailSender::add_reader(LinkId link, Reader reader) {
+  if (readers_.size() == kMaxTailReaders) context_.host.close(readers_.extract(readers_.begin()).key());
+  readers_.emplace(link, std::move(reader));
+}
+
+// An in-sync copy that is intact lacks only what this one has not applied, and the backlog has that.
+bool TailSender::offer_copy(LinkId link) {
+  const Stream& stream = context_.copy.stream();
+  if (context_.copy.log_proofs().empty()) return false;  // It has begun to follow or lead.
+  add_reader(link, {.held = stream.position()});
+  wire::send(
+      context_.host, link,
+      wire::Sealed{stream.history, stream.backlog.start(), stream.end(), stream.commit, TailProof::kNone});
+  return true;
+}
+
+TailReader::Step TailSender::read(Reader& reader, std::string& bytes) const {
+  if (reader.tail) return reader.tail->read(*reader.wanted, bytes);
+  const Stream& stream = context_.copy.stream();
+  if (stream.position() != reader.held || *reader.wanted < stream.backlog.start())
+    return TailReader::Step::kFailed;
+  bytes = stream.backlog.read(*reader.wanted, stream.end());
+  return TailReader::Step::kRead;
 }
 
 // The copy may have been out of sync through a change of users, which the logger is known to have.
 bool TailSender::seal(LinkId link, const wire::Seal& request) {
   const Tail& tail = context_.copy.tail();
-  if (!tail.id() || request.logger != tail.id() || request.users != context_.users) return false;
+  if (request.users != context_.users) return false;
+  if (request.logger == context_.copy.id()) return offer_copy(link);
+  if (!tail.id() || request.logger != tail.id() || context_.copy.loading()) return false;
   if (logger_.logging() && !QUORATE_BROKEN("L4_seal")) {
     QUORATE_PROBE("logger_sealed");
     logger_.stop();
   }
-  if (readers_.size() == kMaxTailReaders) context_.host.close(readers_.extract(readers_.begin()).key());
-  readers_.emplace(link, Reader{TailReader(context_.copy)});
+  add_reader(link, {.tail = TailReader(context_.copy)});
   const log::TailMarked& facts = tail.facts();
   wire::send(context_.host, link,
              wire::Sealed{facts.history, facts.start, tail.synced_end(), facts.commit,
@@ -36,10 +63,10 @@ bool TailSender::seal(LinkId link, const wire::Seal& request) {
 }
 
 bool TailSender::answer(LinkId link, Reader& reader) {
-  if (!reader.tail.current()) return false;
+  if (reader.tail && !reader.tail->current()) return false;
   if (!reader.wanted) return true;
   std::string bytes;
-  if (const auto step = reader.tail.read(*reader.wanted, bytes); step != TailReader::Step::kRead)
+  if (const auto step = read(reader, bytes); step != TailReader::Step::kRead)
     return step == TailReader::Step::kWaiting;
   reader.wanted.reset();
   std::string_view rest = bytes;

@@ -1,4 +1,5 @@
 // A logger's side of a splice (L4): it seals its tail, and reads that back from its log for a full copy.
+// A restarted copy whose disk takes no writes gives the end of its own stream in the same way.
 #pragma once
 
 #include <map>
@@ -20,11 +21,15 @@ class TailSender {
 
  private:
   struct Reader {
-    TailReader tail;
+    std::optional<TailReader> tail;  // Without one, it reads the copy, which ends at `held`.
+    Position held;
     std::optional<Offset> wanted;
   };
 
   bool seal(LinkId link, const wire::Seal& request);
+  bool offer_copy(LinkId link);
+  void add_reader(LinkId link, Reader reader);
+  TailReader::Step read(Reader& reader, std::string& bytes) const;
   bool answer(LinkId link, Reader& reader);  // False if it cannot.
 
   Context& context_;

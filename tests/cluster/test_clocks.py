@@ -182,7 +182,7 @@ def test_two_hosts_restart_and_one_is_behind_by_less_than_the_outage(with_clocks
     def held():
         return odd.call("SET", key, 1, "EX", HOLD) == "OK"
 
-    wait_until(lambda: held() or "will not lead" in odd.log(), "a write, or a wait for the time")
+    wait_until(lambda: held() or "refuses deadlines" in odd.log(), "a write, or a wait for the time")
     written = held()
     clocks.set("behind", 2 * HOUR)
     if not written:
@@ -252,7 +252,7 @@ def test_three_wrong_hosts_and_two_right_ones_restart_before_the_rest(with_clock
     cluster.start(wrong + right[:2])
 
     def decided(node):
-        return "will not lead" in node.log() or node.call("EXISTS", "{a}key") in (0, 1)
+        return "refuses deadlines" in node.log() or node.call("EXISTS", "{a}key") in (0, 1)
 
     with contextlib.suppress(AssertionError):  # They may also wait for the other nodes' folders.
         wait_until(lambda: any(decided(node) for node in wrong), timeout=10)
@@ -287,7 +287,7 @@ def test_three_slow_hosts_and_two_right_ones_restart_before_the_rest(with_clocks
     def held():
         return slow.call("SET", key, 1, "EX", HOLD) == "OK"
 
-    wait_until(lambda: held() or "will not lead" in slow.log(), "a write, or a wait for the time")
+    wait_until(lambda: held() or "refuses deadlines" in slow.log(), "a write, or a wait for the time")
     written = held()
     cluster.start([node for node in cluster.nodes if node not in first])
     wait_until(lambda: time_is_right(slow, outage), "the time to be learned")
@@ -322,7 +322,9 @@ def test_recover_makes_no_node_lead_by_a_disputed_clock(with_clocks):
     clocks.set(slow.rack, 60)
     clocks.set(right.rack, 120)  # As after an outage of two minutes.
     cluster.start([slow, right])
-    wait_until(lambda: all("will not lead" in node.log() for node in (slow, right)), "a wait for the time")
+    wait_until(
+        lambda: all("refuses deadlines" in node.log() for node in (slow, right)), "a wait for the time"
+    )
     done = cluster.run("recover", right.address, "--yes", *cluster.gone(), check=False)
     assert done.returncode == 1 and "clocks" in done.stderr
 
@@ -345,7 +347,9 @@ def test_a_clock_that_is_a_little_behind_the_last_time_is_not_overruled(with_clo
     for node in odd, right:  # As if the cluster's time had been 0.9 s ahead of the right clock.
         (node.dir / "time").write_text(f"{int((time.time() + 0.9) * 1e6):020}\n")
     cluster.start([odd, right])
-    wait_until(lambda: "will not lead" in odd.log() or odd.call("EXISTS", "{a}key") in (0, 1), "a decision")
+    wait_until(
+        lambda: "refuses deadlines" in odd.log() or odd.call("EXISTS", "{a}key") in (0, 1), "a decision"
+    )
     assert time_is_right(odd)
     last.start()
     check()
@@ -472,15 +476,16 @@ def test_the_last_host_serves_no_deadline_after_a_reboot(with_clocks, end):
         assert "is not FAIL" in cluster.run("trust-clock", node.address, "--yes", check=False).stderr
 
 
+def has_saved_its_map(node, since):
+    return max(path.stat().st_mtime for path in node.dir.glob("map*")) > since
+
+
 def test_forgetting_the_other_hosts_does_not_vouch_for_the_last_clock(with_clocks):
     cluster, clocks, last, others, check = leave_one_host(with_clocks)
     for other in others:
         cluster.run("forget", last[0].address, other.id)
     wait_until(lambda: all(len(node.admin("STATUS")["nodes"]) == 3 for node in last), "the news")
     known = time.time()
-
-    def has_saved_its_map(node):
-        return max(path.stat().st_mtime for path in node.dir.glob("map*")) > known
 
     def after_a_reboot():
         cluster.stop(last)
@@ -491,7 +496,7 @@ def test_forgetting_the_other_hosts_does_not_vouch_for_the_last_clock(with_clock
         return cluster.primary(cluster.shard_of("{a}")).call("GET", "{a}key")
 
     last[0].restart()  # A new roll, which every voter saves with its map.
-    wait_until(lambda: all(map(has_saved_its_map, last)), "the maps to be saved")
+    wait_until(lambda: all(has_saved_its_map(node, known) for node in last), "the maps to be saved")
     clocks.set("a", HOUR)
     assert is_refused_for_the_time(after_a_reboot())
     clocks.set("a", 0)
@@ -527,3 +532,61 @@ def test_a_recovery_on_a_host_with_a_wrong_clock_keeps_the_time(with_clocks):
         cluster.nodes[-1].start()
     for check in checks:
         check()
+
+
+def test_hosts_that_restart_and_disagree_serve_keys_with_no_deadline(with_clocks):
+    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd")
+    check = hold(cluster, "a")
+    assert cluster.call("SET", "plain", "kept") == "OK"
+    copies = cluster.copies()
+    wait_until(lambda: all((node.dir / "time").exists() for node in copies), "the clocks to agree")
+    cluster.kill()
+    for node, seconds in zip(copies, (60, 120, 120), strict=True):
+        clocks.set(node.rack, seconds)
+    cluster.start(copies)
+    assert cluster.call("GET", "plain") == "kept"
+    assert is_refused_for_the_time(cluster.primary().call("GET", "{a}key"))
+    wait_until(lambda: any("clocks disagree" in text for text in problems(cluster)), "a problem")
+    for node in copies:
+        clocks.set(node.rack, 0)
+    check()
+
+
+def test_new_hosts_outvote_the_clock_of_a_recovery(with_clocks):
+    cluster, clocks = with_clocks()
+    check = hold(cluster, "a")
+    last = cluster.primary()
+    wait_until((last.dir / "time").exists, "the time to be noted")
+    cluster.kill()
+    reboot([last])
+    clocks.set(last.rack, HOUR)
+    last.start()
+    command = "recover", last.address, "--yes", *cluster.gone()
+    wait_until(lambda: "The roll is recovered" in cluster.run(*command, check=False).stdout)
+    for rack in "bc":
+        cluster.add_node(rack, start=False).seeds = [last.address]
+        cluster.nodes[-1].start()
+    check()
+
+
+def test_a_lone_host_that_forgot_a_node_follows_its_clock_under_a_new_name(with_clocks):
+    cluster, _ = with_clocks(spares=1, racks="aaaa")
+    check = hold(cluster, "a")
+    copies = cluster.copies()
+    (spare,) = set(cluster.nodes) - set(copies)
+    spare.kill()
+    wait_until(lambda: cluster.run("forget", copies[0].address, spare.id, check=False).returncode == 0)
+    wait_until(lambda: all(len(node.admin("STATUS")["nodes"]) == 3 for node in copies), "the news")
+    known = time.time()
+    copies[0].restart()  # A new roll, which every voter saves with its map.
+    wait_until(lambda: all(has_saved_its_map(node, known) for node in copies), "the maps to be saved")
+    cluster.wait_healthy()
+    wait_until(lambda: all((node.dir / "time").exists() for node in copies), "the time to be noted")
+    for _ in range(2):
+        cluster.stop(copies)
+        reboot(copies)
+        for node in copies:
+            node.rack = "renamed"
+        cluster.start(copies)
+        check()
+        wait_until(lambda: all((node.dir / "time").read_text().split()[1] == "1" for node in copies))

@@ -54,6 +54,21 @@ def test_replicas_that_stalled_together_succeed_their_primary(cluster):
     assert_served(cluster, replicas, key)
 
 
+def test_two_copies_that_died_together_succeed_their_lone_heir(cluster):
+    *mates, heir = cluster.copies(0)
+    key = cluster.key(0)
+    assert cluster.call("SET", key, "held") == "OK"
+    for shard in (1, 2):  # No shard can then lend a copy.
+        cluster.replicas(shard)[0].kill()
+        wait_until(lambda shard=shard: len(cluster.shard(shard)["in_sync"]) == 2, "a shard to be short")
+    wait_until(lambda: not any(each["seat"] and each["failed"] for each in cluster.status()["nodes"]))
+    cluster.kill(mates[::-1])
+    wait_until(lambda: heir.call("GET", key) == "held", "the last copy to take over")
+    heir.kill()
+    cluster.start(mates)
+    assert_served(cluster, mates, key)
+
+
 @pytest.mark.parametrize("companions", [0, 1])
 def test_a_lone_primary_that_is_cut_off_sends_its_clients_elsewhere(make_cluster, companions):
     with private_network():

@@ -91,6 +91,7 @@ def test_a_recovery_keeps_the_log_of_a_logger_that_was_rebooted(make_cluster):
 def test_a_logger_that_returns_after_a_recovery_saves_its_log_as_a_backup(make_cluster):
     cluster, primary, second, spare = lose_two(make_cluster)
     values, key = log_writes(cluster, primary, spare), cluster.key(0)
+    assert primary.call("LPOP", key) == values[0]  # The logger never had that element.
     cluster.kill([primary, spare])
     second.start()
     wait_until(lambda: second.admin("STATUS")["shards"][0]["state"] == "down", "the shard to be down")

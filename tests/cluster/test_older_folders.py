@@ -90,9 +90,8 @@ def test_after_a_kill_of_every_node_a_lost_replica_needs_no_operator(make_cluste
     assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
 
 
-def test_a_copy_that_outlived_every_older_folder_is_set_aside(make_cluster):
-    """Nothing in the older folders knows of the spare, which has since been given the only write."""
-    cluster = make_cluster(shards=1, spares=1)
+def go_back_to_before_the_spare(cluster):
+    """Nothing in the older folders knows of the spare's part, and it has since been given the only write."""
     older = cluster.copies(0)
     (spare,) = (node for node in cluster.nodes if node not in older)
     set_all(cluster, ["key"], "old")
@@ -113,8 +112,28 @@ def test_a_copy_that_outlived_every_older_folder_is_set_aside(make_cluster):
         node.unseal()
 
     cluster.start(older)
+    return older, spare
+
+
+def test_older_folders_wait_for_a_spare_that_may_have_joined(make_cluster):
+    cluster = make_cluster(shards=1, spares=1, restart_wait="100ms", hold_time="10ms")
+    older, spare = go_back_to_before_the_spare(cluster)
+    wait_until(lambda: f"start {spare.id[:8]}" in str(older[0].admin("STATUS")), "the spare to be named")
+    assert_silent(older, ["key"])
+    spare.start()
+    assert cluster.call("GET", "key") == "new"
+
+
+def test_a_copy_that_outlived_every_older_folder_is_set_aside(make_cluster):
+    cluster = make_cluster(shards=1, spares=1, restart_without_silent="yes", hold_time="10ms")
+    older, spare = go_back_to_before_the_spare(cluster)
     assert cluster.call("SET", "key", "other", "GET") == "old"
     spare.start()
+    for node in cluster.nodes:
+        wait_until(lambda node=node: "went on from older" in node.call("GET", "key"), "the shard to stop")
+    wait_until(
+        lambda: "has a primary again" in cluster.run("recover", spare.address, "--yes", check=False).stdout
+    )
     wait_until(lambda: problems(older[0], "overruled"), "the alarm")
     cluster.wait_healthy()
 

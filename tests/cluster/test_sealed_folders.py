@@ -185,12 +185,15 @@ def test_a_node_that_stops_at_once_gives_a_last_beat(make_cluster):
     )
 
 
-def test_a_single_node_comes_back_from_a_power_cut(make_cluster):
+@pytest.mark.parametrize("owner_changes", [False, True])
+def test_a_single_node_comes_back_from_a_power_cut(make_cluster, owner_changes):
     cluster = make_cluster(shards=1, replicas=0)
     for value in ("first", "second"):
         wait_for_beats(cluster)
         set_all(cluster, ["key"], value)
         cut_power(cluster)
+        if owner_changes:
+            subprocess.run(["chown", "-R", f"{os.getuid()}:{os.getgid()}", cluster.nodes[0].dir], check=True)
         cluster.start()
         assert cluster.call("GET", "key", timeout=10) == value
     assert len(list(cluster.nodes[0].dir.glob("stamp-*"))) <= 2

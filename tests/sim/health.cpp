@@ -1,6 +1,7 @@
 #include "sim/health.h"
 
 #include "cluster/healing/resharding.h"
+#include "cluster/state/dead_shards.h"
 #include "sim/loggers.h"
 #include "sim/words.h"
 
@@ -158,6 +159,10 @@ std::optional<NodeId> lost_outsider(const World& world, const cluster::Map& map)
   for (const cluster::NodeEntry& entry : map.nodes()) {
     const Machine& machine = world.machine(world.number_of(entry.id));
     if (machine.folder.id == entry.id || (machine.born_here && machine.address == entry.address)) continue;
+    const auto awaits_spares = [&](const auto& shard) { return world.records.is_in_doubt(shard.second); };
+    if (!world.plan.cluster.restart_without_silent && !entry.left_out() && !record_that_needs(map, entry) &&
+        std::ranges::any_of(world.records.newest(), awaits_spares))
+      return entry.id;  // F5
     const auto found = entry.shard ? world.records.newest().find(*entry.shard) : world.records.newest().end();
     if (found == world.records.newest().end()) continue;
     const Record& record = found->second;

@@ -79,12 +79,12 @@ void Recovery::on(const Sender& from, const PreVote& call) {
 std::string Recovery::conclude(const RecoveryScope& scope, const std::string& token) {
   if (map_.barred() && !map_.left_out()) throw Refused(std::string(map_.why_barred));
   if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
-  if (clock_.disputed())
-    throw Refused(
-        "the clocks of the hosts that answer disagree, or give a time that has passed, so no node would "
-        "lead. Set them right, or start another host");
   const bool can_renew = may_renew(map_, call_.tally(), call_.present());
   const bool lost = !can_renew || !call_.left_out().empty();
+  if (lost && clock_.disputed())
+    throw Refused(
+        "the clocks of the hosts that answer disagree, or give a time that has passed, and the new epochs "
+        "come from the clock. Set them right, or start another host");
   const RevivalPlanner planner(map_, call_.holdings());
   std::vector<RevivalPlan> dead = lost ? std::vector<RevivalPlan>() : planner.plan(scope);
   for (const RevivalPlan& plan : dead) await_verdicts(plan.record->shard());

@@ -241,6 +241,11 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
         "first set their data aside as backups",
         rival->shard().value);
   }
+  if (map_.is_exposed(record)) {
+    return "the shard has had two histories, and only the chosen node's is kept. A node with the other sets "
+           "that aside as a backup. To keep the one from before the folders were put back, first stop the "
+           "survivors that have the latest tenure";
+  }
   std::string damage;
   for (const Member& member : record.in_sync) {
     const NodeEntry* node = map_.node(member.node);

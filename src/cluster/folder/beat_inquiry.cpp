@@ -20,8 +20,9 @@ std::vector<NodeId> BeatInquiry::silent_voters() const {
 }
 
 void BeatInquiry::asked_by(const NodeId& node) {
-  if (stage_ != Stage::kNotBegun && stage_ != Stage::kOver && !answered_.contains(node) &&
-      returned_.insert(node).second)
+  // A keeper that returns after the wait has run out may still expose the folder (F6).
+  const bool wanted = stage_ == Stage::kOver ? ran_out_ : stage_ != Stage::kNotBegun;
+  if (wanted && !answered_.contains(node) && returned_.insert(node).second)
     outbox_.send(node, Beat{.asks = true});
 }
 
@@ -61,6 +62,7 @@ void BeatInquiry::turn() {
     stage_ = Stage::kWaiting;
   if (stage_ == Stage::kWaiting && timers_.reached_or_wake(stage_began_ + restart_wait_)) {
     QUORATE_PROBE("restart_wait_ran_out");
+    ran_out_ = true;
     stage_ = Stage::kOver;
   }
   if (stage_ == Stage::kOver || !timer_.fire(timers_)) return;

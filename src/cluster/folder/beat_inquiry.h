@@ -45,6 +45,7 @@ class BeatInquiry {
   std::set<NodeId> answered_;
   std::set<NodeId> returned_;  // Those that were asked because they asked.
   bool news_ = false;
+  bool ran_out_ = false;
   std::size_t all_answered_among_ = 0;  // How many entries the map had then. Zero if the wait ran out.
   Instant stage_began_{};
   Backoff timer_;

@@ -46,7 +46,8 @@ void BeatLedger::on(const Sender& from, const Beat& beat) {
   const auto found = kept_.find(from.node);
   const KeptBeat known = found == kept_.end() ? KeptBeat() : found->second;
   const bool later = beat.count > known.count;
-  if (beat.asks || (!later && known.run != from.run))
+  // A run that did without this keeper may have counted past a beat that its folder lacks.
+  if (beat.asks || (known.count != 0 && known.run != from.run))
     outbox_.reply(from, LastBeat{from.run, known.run, known.count, known.committed});
   if (beat.asks || !later) return;
   kept_[from.node] = {from.node, from.run, beat.count, beat.committed};

@@ -36,7 +36,8 @@ void SealKeeper::load(const FoundSeal& found, bool new_id) {
   found_runs_ = state_.runs;
   if (new_id) inquiry_.forgo();
   ledger_.restore(std::exchange(state_.kept, {}));
-  needs_match_ = found.match == Match::kButForTimes;
+  // A cluster's only node has no keeper, and its traces are as recent as a beat would be.
+  needs_match_ = found.match == Match::kButForTimes && !(found.traced && map_.entries().size() == 1);
   if (found.match == Match::kUnknown) unseal(state_);
   // Below the third protocol level a folder may be moved freely, as it may under 0.2.1.
   const bool may_move = found_beat_ == 0 && !may_be_in_force();
@@ -89,6 +90,7 @@ void SealKeeper::on(const Sender& from, const LastBeat& last) {
   if (last.count + kBeatsInFlight >= found_beat_) needs_match_ = false;
   if (!lacks(last) || QUORATE_BROKEN("F2_beat")) return;
   QUORATE_PROBE("folder_behind_its_beat");
+  if (judged_ && shard_of(Epoch(last.committed.tenure.value)) == map_.home) missed_ = last.committed;
   doubt(fmt::format("it ends at beat {}, and {} has had beat {} from this node", found_beat_,
                     map_.name(from.node), last.count));
   if (last.count < state_.beat) return;

@@ -44,10 +44,12 @@ class SealKeeper {
   Position known_committed() const {
     return log_standing() == Standing::kDoubted ? state_.logged.committed : Position();
   }
-  // The log is doubted, and no save has yet tried to note that the present copy began after that.
-  bool resealing() const {
-    return in_force() && state_.log == Standing::kDoubted && noted_copy_ != map_.self().copy;
+  // The log is doubted, and no save has yet tried to note that this copy began after that.
+  bool resealing(CopyId copy) const {
+    return in_force() && state_.log == Standing::kDoubted && noted_copy_ != copy;
   }
+  // How far the stream had got by a beat that the folder lacks, and that came only after its verdict (F6).
+  std::optional<Position> take_missed() { return std::exchange(missed_, std::nullopt); }
 
  private:
   bool in_force() const { return map_.level() >= kThirdProtocolLevel; }
@@ -92,6 +94,7 @@ class SealKeeper {
   std::uint64_t table_saves_ = 0;
   Instant save_at_ = kNever;
   Instant retry_at_{};
+  std::optional<Position> missed_;
   std::optional<std::string> save_;
   bool saving_ = false;
   std::optional<Beat> beat_;  // In that save.

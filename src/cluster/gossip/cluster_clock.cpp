@@ -66,6 +66,7 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
   const Duration round_trip(micros_of(timers_.now()) - answer.asked_us);
   if (!wall_ || !teller || round_trip < 0us) return;
   answers_late_ = round_trip > kSlowestNetwork;
+  uncheckable_ |= answers_late_ && !trusted();
   // It was read at some moment of the round trip. Take the one that agrees best with this machine.
   const auto offset_of = [&](std::int64_t time_us) {
     const Duration most(time_us - answer.asked_us);
@@ -89,14 +90,16 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
 }
 
 std::optional<Vitals::Problem> ClusterClock::problem() const {
-  if (!known()) {
-    return Vitals::Problem{"clock",
-                           "has no second clock to check its own by, so it refuses whatever reads or sets a "
-                           "deadline. Start another host, or see quorate trust-clock"};
-  }
-  if (trusted() || !answers_late_) return std::nullopt;
-  return Vitals::Problem{
-      "clock", "will not lead, since it cannot check its clock: other hosts take over 2 s to answer"};
+  if (known()) return std::nullopt;
+  const auto because = [](const std::string& cause, const char* advice) {
+    return Vitals::Problem{"clock", cause + ", so it refuses whatever reads or sets a deadline" + advice};
+  };
+  if (trusted())
+    return because("has no second clock to check its own by",
+                   ". Start another host, or see quorate trust-clock");
+  if (answers_late_) return because("cannot check its clock: other hosts take over 2 s to answer", "");
+  return because("finds that the hosts' clocks disagree",
+                 ". Start another host, or set the wrong clock right");
 }
 
 void ClusterClock::weigh() {
@@ -119,6 +122,7 @@ void ClusterClock::weigh() {
     confirmed_ |= sound && half_back(guess, readings, hosts);
   }
   was_checked_ |= checked_;
+  uncheckable_ = !trusted() && (uncheckable_ || all_answered);
 
   const std::size_t agreeing =
       std::ranges::count_if(readings, [&](Duration reading) { return clocks_agree(reading, *estimate_); });
@@ -128,8 +132,9 @@ void ClusterClock::weigh() {
 
   if (!trusted() && all_answered && !std::exchange(noted_dispute_, true)) {
     log_.add({.kind = EventKind::kNote,
-              .text = "the clocks of the hosts that have answered disagree, or give a time that has passed: "
-                      "this node will not lead until another host starts, or the wrong clock is set right",
+              .text =
+                  "the clocks of the hosts that have answered disagree, or give a time that has passed: "
+                  "this node refuses deadlines until another host starts, or the wrong clock is set right",
               .node = map_.id});
   }
 }
@@ -172,9 +177,15 @@ void ClusterClock::begin_poll() {
   const auto is_here = [&](const NodeEntry& node) { return node.host == map_.self().host; };
   own_clock_ &= std::ranges::all_of(map_.nodes(), is_here);
   // To forget the other hosts says nothing of this one's clock.
-  one_host_ = own_clock_ || std::ranges::all_of(map_.entries(), is_here);
+  const auto was_here = [&](const NodeEntry& node) {
+    return is_here(node) || (node.forgotten() && node.host == former_host_);
+  };
+  one_host_ = own_clock_ || std::ranges::all_of(map_.entries(), was_here);
+  // The next run will not know that former label.
+  own_clock_ |= one_host_ && !std::ranges::all_of(map_.tombstones(), is_here);
   std::map<std::string, Host> others;
   for (const NodeEntry& node : map_.nodes()) {
+    if (node.left_out()) continue;
     Host& host = others[clock_of(node)];
     if (node.alive() && random_.below(++host.live) == 0) host.node = node.id;
   }

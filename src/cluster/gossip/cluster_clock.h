@@ -28,17 +28,21 @@ class ClusterClock {
   void turn();
   // An operator says that this machine's clock is right. Only while no other host is alive.
   void trust_wall();
+  // The label that this node's host had in its last run.
+  void set_former_host(std::string host) { former_host_ = std::move(host); }
 
   std::optional<Duration> estimate() const { return estimate_; }
   std::optional<Duration> wall() const { return wall_; }
   std::optional<std::int64_t> passed_us() const { return passed_us_; }
   // Half of the hosts, a peer, an earlier run in this boot or an operator has vouched for it.
   bool confirmed() const { return confirmed_; }
-  // False once the node may lead by one clock that nothing has checked, until something does.
-  bool known() const { return !guessing_ || confirmed_ || was_checked_; }
+  // False once the node may lead by a clock that nothing has checked, until something does.
+  bool known() const { return (!guessing_ || confirmed_ || was_checked_) && (!uncheckable_ || trusted()); }
   bool is_own() const { return own_clock_; }  // See SavedTime::own_clock.
-  // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
+  // One wrong clock cannot have misled it, or no other is left to ask.
   bool trusted() const { return !wall_ || checked_ || (no_one_to_ask_ && unheard_neighbours_.empty()); }
+  // A node whose check has failed leads too, and refuses deadlines.
+  bool lets_lead() const { return trusted() || uncheckable_; }
   bool disputed() const { return !trusted() && disputed_; }  // By the hosts that answer now.
   std::optional<Vitals::Problem> problem() const;            // It is not known, or answers come too late.
 
@@ -72,6 +76,8 @@ class ClusterClock {
   std::optional<Duration> estimate_;
   bool own_clock_ = false;
   bool guessing_ = false;
+  bool uncheckable_ = false;  // The live hosts have disagreed, or have answered too late.
+  std::optional<std::string> former_host_;
   bool confirmed_ = false;
   bool checked_ = false;
   bool was_checked_ = false;

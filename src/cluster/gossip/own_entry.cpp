@@ -64,6 +64,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   // A node of level 2 would pass this version on without it.
   entry.zone = map_.formed() && map_.level() < kThirdProtocolLevel ? "" : zone_;
   entry.stalled = facts.stalled;
+  if (status.exposed) entry.exposed = status.exposed;
+  entry.resealing = facts.resealing && map_.level() >= kFourthProtocolLevel;
   entry.tail = status.tail;
   entry.tail_standing = status.tail ? facts.log_standing : Standing::kUnsealed;
   entry.idle_data.reset();
@@ -115,7 +117,8 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   if (refuting) QUORATE_PROBE("entry_refuted");
   if (shown.run != entry.run) meet_rival(shown);
   const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
-                        entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
+                        entry.abdicated != shown.abdicated || entry.stalled != shown.stalled ||
+                        entry.exposed != shown.exposed;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
                        entry.unmarked != shown.unmarked || entry.zone != shown.zone ||
                        entry.tail != shown.tail || entry.vitals.problems != shown.vitals.problems ||

@@ -45,6 +45,7 @@ class OwnEntry {
   // Starts above every version that the folder's earlier runs are likely to have used.
   void born_here() { published_.first_run = true; }
   void begin(Version saved_version);
+  void restore(const NodeEntry& saved) { published_.exposed = saved.exposed; }
   // Publishes again if a fact has changed, or if news has put anything else in the entry's place.
   void refresh(const OwnFacts& facts);
   void turn();

@@ -125,6 +125,12 @@ void Assignment::drop_tail() {
   orders_.add(replication::DropTail{dropped_tail_});
 }
 
+// The shard may have gone on from older folders, and only its primary's history can show that (L7).
+bool Assignment::owes_comparison(const Record& record) const {
+  return status_->tail && status_->tail->shard == record.shard() && status_->tail->tenure != record.tenure &&
+         status_->tail_compared_with != record.tenure;
+}
+
 // A tail may hold the second copy of acknowledged writes, also after a record has dropped its logger. So it
 // ties this node to its shard until that has enough full copies, or a primary releases the node.
 void Assignment::review_tail() {
@@ -134,7 +140,7 @@ void Assignment::review_tail() {
   // A recovery of lost voters gives a later epoch even to a record from before the tail.
   if (!record || record->retired() || holds_nothing(map_, *record) ||
       (record->epoch > tail.epoch && map_.roll().vouches_for(*record) &&
-       map_.live_copies(*record) >= map_.min_copies()))
+       map_.live_copies(*record) >= map_.min_copies() && !owes_comparison(*record)))
     return drop_tail();
   // Only a recovery or an older folder gives it both. The tail would keep it from following and compacting.
   const Record* own = naming_record();
@@ -174,6 +180,7 @@ void Assignment::ask_to_quit(Quitting& quitting) {
       status_->position.tenure && status_->position.tenure != record->tenure &&
       !QUORATE_BROKEN("R4_greet_first"))
     return;
+  if (record && owes_comparison(*record)) return;
   if (record && !record->retired() && map_.self().shard != map_.home && quitting.timer.fire(timers_))
     outbox_.send(record->primary().node, Quit{quitting.nonce, map_.self()});
 }
@@ -267,6 +274,8 @@ void Assignment::order_view(const Record& record) {
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
   if (holds_last_data() && status_->holding.shard != view.shard) view.may_rebuild = false;
   view.third_level = map_.level() >= kThirdProtocolLevel;
+  view.fourth_level = map_.level() >= kFourthProtocolLevel;
+  view.cold_from = make_epoch(map_.roll().cold_floor(), {});
   view.wants_no_copy = wants_no_copy(map_, record);
   for (const replication::Revival& revival : record.revivals) {
     // One that only took stray slots from the shard has begun no tenure.
@@ -281,6 +290,9 @@ void Assignment::order_view(const Record& record) {
   if (const NodeEntry* source = tail_to_splice(map_, record, map_.self());
       source && !may_lead(map_, record, map_.self()))
     view.splice = {source->tail->id, source->address};
+  if (const NodeEntry* source = view.splice ? nullptr : unwritable_log_to_splice(map_, record, map_.self()))
+    view.splice = {source->copy, source->address};
+  if (is_eligible_if_cut(map_, record, map_.self())) view.cut_at = record.shown;
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
   if (const auto& move = record.outgoing; move && !move->dropped && move->id != withdrawn_) {

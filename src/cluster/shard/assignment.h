@@ -75,6 +75,7 @@ class Assignment {
   const Record* naming_record() const;
   bool holds_last_data() const;  // Of a dead shard.
   bool must_empty() const;
+  bool owes_comparison(const Record& record) const;
   void review_tail();
   void drop_tail();
   void review_bond();

@@ -21,6 +21,7 @@ class Orders {
   void add(replication::Reread reread) { orders_.emplace_back(reread); }
   void add(replication::StartAnew anew) { orders_.emplace_back(anew); }
   void add(replication::DropTail drop) { orders_.emplace_back(drop); }
+  void add(replication::Reached reached) { orders_.emplace_back(reached); }
   std::vector<replication::Order> take() { return std::exchange(orders_, {}); }
 
   void on_status(const replication::Status& status);

@@ -64,7 +64,8 @@ std::optional<Member> PendingChanges::admissible(const Admission& admission) con
   const NodeEntry* entry = map_.node(member.node);
   const bool evicted = std::ranges::any_of(
       pending_.evictions, [&](const Eviction& eviction) { return eviction.wish.copy == member.copy; });
-  if (!entry || evicted || !entry->staying() || entry->disk_failing || entry->shard != map_.home)
+  if (!entry || evicted || !entry->staying() || entry->disk_failing || entry->resealing ||
+      entry->shard != map_.home)
     return std::nullopt;
   const bool holds_it = admission.logs ? entry->logs_as(member.copy) : entry->copy == member.copy;
   return holds_it ? std::optional(Member{entry->id, member.copy, entry->version}) : std::nullopt;

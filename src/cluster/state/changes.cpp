@@ -120,7 +120,8 @@ void list_eligible(const Map& map, Change& change, const Record& base) {
   if (change.record.in_sync.size() >= map.min_copies()) {
     if (!QUORATE_BROKEN("S18_ends")) eligible.clear();
   } else if (base.in_sync.size() > 1) {
-    eligible.assign(base.in_sync.begin() + 1, base.in_sync.end());
+    eligible = base.in_sync;
+    std::erase_if(eligible, [&](const Member& member) { return change.record.find(member.node); });
     eligible.resize(std::min<std::size_t>(eligible.size(), kMaxReplicas));
   }
   std::erase_if(eligible, [&](const Member& member) {
@@ -292,6 +293,7 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
     if (!map.gone(old) && !map.node(old.node)->disk_failing)
       sideline(change.record, {old.node, replication::Symptom::kNoAnswers,
                                "as the primary, it could not get its writes confirmed", true});
+    if (map.level() >= kFourthProtocolLevel) list_eligible(map, change, base);
     return change;
   }
   QUORATE_PROBE("take_over_from_disk");

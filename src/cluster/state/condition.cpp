@@ -53,6 +53,9 @@ std::string advice_without_proof(const Map& map, const Record& record) {
 std::string why_down(const Map& map, const Record& record, const NeedsOperator& need) {
   using enum NeedsOperator::Reason;
   switch (need.reason) {
+    case kExposed:
+      return "it went on from older folders, and a node that has since returned shows that those lack "
+             "acknowledged writes; see quorate recover";
     case kFailingDisks:
       return "it has lost its primary, and its replicas' disks are failing";
     case kAllFailed:

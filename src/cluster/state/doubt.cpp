@@ -9,6 +9,7 @@ bool in_question(const Map& map, const Record& record) {
 }
 
 bool copies_must_end(const Map& map, const Record& record) {
+  if (map.is_exposed(record)) return true;
   return in_question(map, record) &&
          (map.live_copies(record) < record.in_sync.size() || record.open_to_outsiders());
 }

@@ -9,7 +9,7 @@ namespace quorate::cluster {
 bool in_question(const Map& map, const Record& record);
 
 // One of its copies is gone, or one outside it may have taken over, and that one's log may be the latest. The
-// others then end, and their logs are compared with it (R3).
+// others then end, and their logs are compared with it (R3). The copies of an exposed shard end too (F6).
 bool copies_must_end(const Map& map, const Record& record);
 
 }  // namespace quorate::cluster

@@ -70,6 +70,18 @@ bool has_outlasted_the_dropped(const Map& map, const Record& record) {
          });
 }
 
+// Voters that were rolled back have forgotten whom the shard admitted since, and that may be any node. One
+// that another shard awaits is left to that shard, whose loss must not stop the others (F5). A recovery of
+// lost voters has already called every node.
+bool may_have_joined(const Map& map, const Record& record, const NodeEntry& entry) {
+  if (map.roll().vouches_for(record) || map.roll().recovered || map.restart_without_silent ||
+      entry.left_out() || QUORATE_BROKEN("F5_spares"))
+    return false;
+  const Record* wanted = entry.shard ? map.record(*entry.shard) : nullptr;
+  const bool is_short = wanted && !wanted->retired() && wanted->in_sync.size() < map.copies();
+  return !is_short && !map.recorded(entry.id);
+}
+
 // One that is still open may, until it has been sealed.
 bool tail_goes_beyond(const NodeEntry& logger, const Record& record, const IdleData& own) {
   const replication::TailSummary* tail = tail_of(logger, record);
@@ -92,8 +104,11 @@ bool is_dispensable(const Map& map, const Record& record, const NodeId& id) {
 bool is_latest_log(const Map& map, const Record& record, const IdleData& own, Assurance assurance) {
   const auto given_up = [&](const NodeId& id) {
     const NodeEntry* entry = map.node(id);
-    if (assurance == Assurance::kTrusted)
-      return (!entry || !entry->alive() || entry->disk_failing) && is_dispensable(map, record, id);
+    if (assurance == Assurance::kTrusted) {
+      return (!entry || !entry->alive() || entry->disk_failing ||
+              entry->activity == NodeEntry::Activity::kLoading) &&
+             is_dispensable(map, record, id);
+    }
     return map.roll().recovered && entry && entry->left_out() &&
            (assurance == Assurance::kComplete || !record.find(id));
   };
@@ -250,9 +265,11 @@ std::vector<NodeId> awaited_logs(const Map& map, const Record& record) {
   for (const Member& member : record.in_sync) {
     if (!accounted_for(map, member)) awaited.push_back(member.node);
   }
-  if (record.in_sync.size() >= map.copies() || has_outlasted_the_dropped(map, record)) return awaited;
-  for (const NodeEntry& other : holders(map, record)) {
-    if (!record.find(other.id) && !has_read_its_disk(map, other) && !replaced(map, other))
+  const bool lacks_a_copy = record.in_sync.size() < map.copies() && !has_outlasted_the_dropped(map, record);
+  for (const NodeEntry& other : map.nodes()) {
+    if (record.find(other.id) || has_read_its_disk(map, other)) continue;
+    if (((lacks_a_copy && is_holder(record, other)) || may_have_joined(map, record, other)) &&
+        !replaced(map, other))
       awaited.push_back(other.id);
   }
   return awaited;
@@ -291,6 +308,24 @@ const NodeEntry* unwritable_latest_log(const Map& map, const Record& record) {
       latest = entry;
   }
   return latest && latest->disk_failing ? latest : nullptr;
+}
+
+const NodeEntry* unwritable_log_to_splice(const Map& map, const Record& record, const NodeEntry& entry) {
+  const IdleData* own = log_of(entry, record);
+  if (!own || !entry.alive() || entry.disk_failing || !record.find(entry.id) || map.live_copies(record) > 0)
+    return nullptr;
+  const NodeEntry* source = unwritable_latest_log(map, record);
+  const bool due = source && source->highest_level >= kFourthProtocolLevel &&
+                   source->idle_data->position.tenure == own->position.tenure &&
+                   !splice_of(*own, source->copy);
+  return due ? source : nullptr;
+}
+
+bool is_eligible_if_cut(const Map& map, const Record& record, const NodeEntry& entry) {
+  const IdleData* log = log_of(entry, record);
+  return log && record.shown && std::ranges::count(record.eligible, entry.id, &Member::node) > 0 &&
+         log->position.tenure == record.shown->tenure && log->position.tenure != record.tenure &&
+         log->position > *record.shown && map.roll().vouches_for(record) && map.live_copies(record) == 0;
 }
 
 const NodeEntry* failed_latest_log(const Map& map, const Record& record) {

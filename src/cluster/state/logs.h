@@ -44,6 +44,10 @@ bool has_only_doubted_logs(const Map& map, const Record& record);
 
 // The node with the latest log, if it cannot write. The others may be older folders, so they wait for it.
 const NodeEntry* unwritable_latest_log(const Map& map, const Record& record);
+// That node, if this one has yet to copy the end of its log.
+const NodeEntry* unwritable_log_to_splice(const Map& map, const Record& record, const NodeEntry& entry);
+// The shard has lost a lone primary, and the node's log goes beyond what that one inherited (S18).
+bool is_eligible_if_cut(const Map& map, const Record& record, const NodeEntry& entry);
 // The node that has shown a later log than any live node has, and has failed since.
 const NodeEntry* failed_latest_log(const Map& map, const Record& record);
 

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -100,6 +101,8 @@ class Map {
   bool gone(const Member& member) const;
   const Record* recorded(const NodeId& node) const;  // A record that names any copy of the node.
   std::size_t live_copies(const Record& record) const;
+  // Some node has exposed a tenure of the shard, and no recovery has followed (F6).
+  bool is_exposed(const Record& record) const;
   // In force. A roll that release 0.2.0 stored says 1 until its next renewal, but no node speaks that.
   ProtocolLevel level() const { return std::max(roll_.level, kSecondProtocolLevel); }
   ProtocolLevel common_level() const;  // That, or a higher one that every node knows, failed ones too.
@@ -158,6 +161,7 @@ class Map {
   std::deque<Record> records_;                                   // By shard. A zero epoch marks a gap.
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
+  std::map<ShardId, Tenure> exposed_;  // The latest that any entry has named.
   Roll roll_;
   Goal goal_;
   Epoch top_epoch_;

@@ -104,11 +104,15 @@ struct NodeEntry {
     return judged;
   }
   std::string zone;  // Empty below level 3. Its rack's label begins with it at any level.
+  // From level 4. The node has found that this tenure lacks committed writes, so it came of older folders
+  // (F6).
+  Tenure exposed;
+  bool resealing = false;  // From level 4. As in IdleData, and no primary admits its copy meanwhile.
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
                  from_create, burial, highest_level, stalled, can_succeed, ack_after, unmarked, tail,
-                 tail_standing, zone)
+                 tail_standing, zone, exposed, resealing)
   static constexpr std::size_t kFormat1Fields = 17;
   void complete_format_1() {
     first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);
@@ -124,6 +128,19 @@ struct NodeEntry {
   }
   friend bool operator==(const NodeEntry&, const NodeEntry&) = default;
 };
+
+// The fields that level 4 added are numbers, and are nearly always zero. Those at the end are then left out,
+// so that they cost a large cluster's gossip nothing.
+inline void encode(ByteWriter& out, const NodeEntry& entry) {
+  constexpr std::size_t kThirdLevelFields = 29;
+  std::string body;
+  ByteWriter fields(body);
+  std::apply([&](const auto&... field) { (encode(fields, field), ...); }, entry.fields());
+  for (std::size_t left = std::tuple_size_v<decltype(entry.fields())>;
+       left > kThirdLevelFields && body.back() == 0; --left)
+    body.pop_back();
+  out.string(body);
+}
 
 using Label = std::string NodeEntry::*;  // Its zone, rack or host.
 

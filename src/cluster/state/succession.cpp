@@ -8,7 +8,7 @@ namespace quorate::cluster {
 namespace {
 
 std::optional<Proof> right_to_lead(const Map& map, const Record& record, const NodeEntry& entry) {
-  if (record.led_by(entry.copy) || entry.disk_failing) return std::nullopt;
+  if (record.led_by(entry.copy) || entry.disk_failing || map.is_exposed(record)) return std::nullopt;
   if (record.find(entry.copy)) return in_question(map, record) ? std::nullopt : std::optional(Proof::kInSync);
   if (QUORATE_BROKEN("S9_in_sync") && !record.find(entry.id)) return Proof::kInSync;
   const std::optional<Proof> proof = proof_from_logs(map, record, entry);
@@ -62,6 +62,7 @@ Succession judge_succession(const Map& map, const Record& record, const NodeEntr
   if (const std::optional<Proof> proof = candidate ? right_to_lead(map, record, *candidate) : std::nullopt)
     return Lead{*proof};
   if (std::optional<Await> await = work_under_way(map, record)) return std::move(*await);
+  if (map.is_exposed(record)) return NeedsOperator{kExposed};
   if (map.live_copies(record) > 0) return NeedsOperator{kFailingDisks};
   if (live_nodes(map, record, [](const NodeEntry&) { return true; }).empty())
     return NeedsOperator{kAllFailed};

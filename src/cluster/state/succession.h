@@ -31,6 +31,7 @@ struct Await {
 // Someone must start a node, mend a disk or recover the shard.
 struct NeedsOperator {
   enum class Reason {
+    kExposed,
     kFailingDisks,
     kAllFailed,
     kRivalForSlots,

@@ -107,14 +107,18 @@ std::string trace_name(std::string_view stamp, std::uint64_t generation) {
   return fmt::format("{}{:016x}", traces_of(stamp), generation);
 }
 
+// A power cut may take the last few traces, and so may a program that lists a folder long before it copies
+// it.
+std::optional<SealedFile> last_trace(const Seal& seal, const Folder& folder) {
+  const std::vector<std::string> names = names_in(folder, traces_of(seal.stamp.name));
+  return names.empty() ? std::nullopt : look_at(folder, std::ranges::max(names));
+}
+
 // A copy that is written over the folder in place keeps every identity. But it leaves the traces of later
-// saves, or else its own trace, which the next save made anew, is younger than its time says.
-bool traces_belie(const Seal& seal, std::uint64_t generation, const Folder& folder) {
-  const std::string own = trace_name(seal.stamp.name, generation);
-  const std::optional<SealedFile> trace = look_at(folder, own);
-  return (trace && trace->identity.born_ns > trace->modified_ns + kNanosOfSlack) ||
-         std::ranges::any_of(names_in(folder, traces_of(seal.stamp.name)),
-                             [&](const std::string& name) { return name > own; });
+// saves, or else its last trace, which the next save made anew, is younger than its time says.
+bool belies(const SealedFile& trace, const Seal& seal, std::uint64_t generation) {
+  return trace.name > trace_name(seal.stamp.name, generation) ||
+         trace.identity.born_ns > trace.modified_ns + kNanosOfSlack;
 }
 
 SealMatch compare_with_files(const Seal& seal, const Folder& folder) {
@@ -150,8 +154,10 @@ cluster::FoundSeal SealFile::load() {
   if (!seal) return {};
   stamp_ = seal->stamp.name;
   const bool older_votes = votes_.generation() != 0 && votes_.generation() < seal->votes_generation;
-  const bool put_back = older_votes || traces_belie(*seal, file_.generation(), folder_);
-  return {put_back ? SealMatch::kNo : compare_with_files(*seal, folder_), seal->state};
+  const std::optional<SealedFile> trace = last_trace(*seal, folder_);
+  const bool put_back = older_votes || (trace && belies(*trace, *seal, file_.generation()));
+  return {put_back ? SealMatch::kNo : compare_with_files(*seal, folder_), seal->state,
+          trace && trace->identity.born_ns != 0};
 }
 
 // On a full disk the last run's stamp must do.

@@ -305,6 +305,27 @@ STORY(Logger, WithNoFullCopyLeftTheShardStaysDown) {
   EXPECT_FALSE(story.machine(logger).tail_set_aside.empty());
 }
 
+STORY(Logger, SavesItsLogAndStopsAShardThatWentOnFromSnapshots) {
+  Bereft story({.shards = 7,
+                .spares = 1,
+                .folders = Folders::kImages,
+                .cluster = {.restart_wait = 2s, .restart_without_silent = true}});
+  story.run_for(5s);
+  for (const NodeNumber node : story.all()) story.back_up(node);
+  const NodeNumber logger = story.log_writes();
+  story.stage.overlook_violations();
+  story.lose(story.all(), Loss::kPowerCut);
+  for (const NodeNumber node : story.all_but({logger})) story.damage(node, World::Damage::kOlder);
+  story.regain(story.all_but({logger}), Loss::kPowerCut);
+  story.run_for(10s);
+  story.start(logger);
+  story.run_for(5s);
+  EXPECT_THAT(ask(story, logger, "STATUS").text, HasSubstr("shard 0 is down: it went on from older folders"));
+  EXPECT_TRUE(recover(story, logger));
+  story.finish();
+  EXPECT_FALSE(story.machine(logger).tail_set_aside.empty());
+}
+
 STORY(Logger, NeitherItNorTheLastReplicaIsForgottenWhileItsShardIsDown) {
   Bereft story;
   const NodeNumber logger = story.log_writes();

@@ -140,6 +140,37 @@ FOLDER_STORY(LoneCopy, DoesNotOutliveAnAdmissionThatOlderVotersHaveForgotten) {
   EXPECT_LT(story.outage(story.record(0).slots), 20);
 }
 
+// The two have a write that their heir lacked, and that it has shown to be absent.
+STORY(LoneCopy, CopiesThatWereLostTogetherSucceedTheirLoneHeir) {
+  for (const Loss loss : {Loss::kKill, Loss::kPowerCut, Loss::kPause}) {
+    for (const std::size_t returning : {0, 1}) {
+      SCOPED_TRACE(fmt::format("{} {}", static_cast<int>(loss), returning));
+      Story story({.shards = 5});
+      story.clients.stop();
+      story.run_for(100ms);
+      const Nodes copies = story.copies(0);
+      lend_no_copies(story);
+      story.network.impair({copies[2]}, story.all(), {kLinkPackets});
+      story.process(copies[0])->submit({story.key_of(0), true});
+      story.run_for(5ms);
+      story.lose({copies[1]}, loss);
+      story.lose({copies[0]}, loss);
+      await_one_copy(story);
+      story.run_for(100ms);
+      EXPECT_EQ(story.read(copies[2], 0), Outcome::kDone);
+      story.cut_power(copies[2]);
+      story.regain({copies[returning]}, loss);
+
+      ASSERT_TRUE(story.run_until([&] { return story.primary(0) == copies[returning]; }, 5s));
+      story.run_for(100ms);
+      EXPECT_EQ(story.read(copies[returning], 0), Outcome::kDone);
+      story.regain({copies[1 - returning]}, loss);
+      story.clients.start();
+      story.heal();
+    }
+  }
+}
+
 STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
   Story story({.shards = 5});
   const Nodes copies = keep_the_primary_alone(story);
@@ -328,6 +359,27 @@ void a_dropped_copy_comes_back_on_an_older_folder() {
   story.run_for(5s);
   story.read(older, 0);
   wake(story, {copies[2]});
+  story.heal();
+}
+
+void a_lone_heir_shows_a_write_that_its_mate_lacks() {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  story.kill(copies[1]);
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(1ms);
+  story.kill(copies[0]);
+  await_one_copy(story);
+  story.run_for(100ms);
+  story.read(copies[2], 0);
+  story.cut_power(copies[2]);
+  story.start(copies[1]);
+  story.run_for(5s);
+  story.read(copies[1], 0);
+  story.clients.start();
   story.heal();
 }
 

@@ -50,6 +50,14 @@ bool first_shard_serves_again(Story& story) {
          story.run_until([&] { return story.copies(0).size() == story.plan.replicas + 1; }, 10s);
 }
 
+// They have gone back whole, and a node of the first shard exposes them (F6). That shard needs no operator.
+void recover_the_other_shards(Story& story) {
+  EXPECT_LT(story.outage(story.record(0).slots), 20);
+  story.run_for(2s);
+  recover(story, story.primary(0));
+  EXPECT_TRUE(story.record(0).revivals.empty());
+}
+
 }  // namespace
 
 void the_primaries_come_back_first_from_a_clean_stop() {
@@ -94,7 +102,7 @@ void the_voters_forget_that_a_stopped_replica_was_dropped(bool power_fails) {
 
 // No older folder knows of the spare's part, so the shard goes back. The spare must keep what it has.
 void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away, bool loads_slowly) {
-  const Plan plan{.shards = 1, .spares = 1};
+  const Plan plan{.shards = 1, .spares = 1, .cluster = {.restart_without_silent = true}};
   Story story(loads_slowly ? with_slow_loads(plan) : plan);
   const Nodes older = story.copies(0);
   const NodeNumber spare = story.all_but(older).front();
@@ -119,13 +127,15 @@ void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away, bool loads_
   story.start(spare);
   story.run_for(30s);
   story.network.mend(no_links);
+  story.run_for(5s);
+  recover(story, spare);
   if (!story.run_until([&] { return serves_in_full(story); }, 30s)) throw Violation{"a shard stays down", ""};
   story.run_for(10s);
   if (story.machine(spare).set_aside.empty()) throw Violation{"committed data is overwritten", ""};
 }
 
 void a_shard_is_added_after_the_folders_are_copied() {
-  Story story({.shards = 1, .spares = 3});
+  Story story({.shards = 1, .spares = 3, .cluster = {.restart_without_silent = true}});
   const Nodes older = story.copies(0);
   copy_folders(story);
   ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})");
@@ -145,8 +155,10 @@ void a_shard_is_added_after_the_folders_are_copied() {
 
   ASSERT_TRUE(recover(story, older[0]));
   EXPECT_TRUE(story.run_until([&] { return !loose_end(story); }, 60s));
+  // If their beats have exposed shard 0, that is the one to give the slots up.
+  const Nodes& losers = story.plan.folders == Folders::kUnsealed ? added : older;
   EXPECT_EQ(
-      std::ranges::count_if(added, [&](NodeNumber node) { return !story.machine(node).set_aside.empty(); }),
+      std::ranges::count_if(losers, [&](NodeNumber node) { return !story.machine(node).set_aside.empty(); }),
       2);
 }
 
@@ -324,6 +336,7 @@ FOLDER_STORY(OlderFolders, ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy) {
   EXPECT_NE(story.read(copies[0], 0), Outcome::kDone);
   EXPECT_NE(story.write(copies[0], 0), Outcome::kDone);
   start_nodes(story, copies);
+  if (story.plan.folders != Folders::kCopies) recover_the_other_shards(story);
   EXPECT_TRUE(first_shard_serves_again(story));
   for (const NodeNumber node : copies) EXPECT_TRUE(story.machine(node).set_aside.empty());
 }
@@ -443,6 +456,7 @@ FOLDER_STORY(OlderFolders, ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped) {
     for (const NodeNumber node : {copies[0], copies[2]})
       EXPECT_FALSE(story.process(node)->data().replica().leading()) << cleanly;
     story.start(copies[1]);
+    recover_the_other_shards(story);
     EXPECT_TRUE(first_shard_serves_again(story));
     EXPECT_TRUE(story.machine(copies[1]).set_aside.empty()) << cleanly;
   }

@@ -290,7 +290,7 @@ STORY(Recovery, ASurvivorThatFreezesAmidARecoveryDoesNotFinishIt) {
 }
 
 STORY(Recovery, EpochsPassThoseOfColdStartsThatTheSurvivorMissed) {
-  Story story({.shards = 1, .spares = 1});
+  Story story({.shards = 1, .spares = 1, .cluster = {.restart_without_silent = true}});
   const NodeNumber survivor = story.candidate(0);
   const Nodes others = story.all_but({survivor});
   story.clients.stop();

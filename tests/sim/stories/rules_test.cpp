@@ -3,6 +3,7 @@
 // with the rule intact.
 #include "sim/hooks.h"
 #include "sim/stories/feeds.h"
+#include "sim/stories/late_witnesses.h"
 #include "sim/stories/loggers.h"
 #include "sim/stories/lone_copies.h"
 #include "sim/stories/membership.h"
@@ -555,6 +556,7 @@ const std::map<std::string, Telling> kStories{
     {"L7_saved", {a_logger_returns_after_a_recovery, "committed data is overwritten"}},
     {"R3_tails", {only_a_logger_keeps_its_latest_folder, kLostWrite}},
     {"S18_ends", {a_copy_that_was_once_eligible_has_missed_writes, kLostWrite}},
+    {"S18_inherited", {a_lone_heir_shows_a_write_that_its_mate_lacks, kLostWrite}},
     {"S18_shown", {a_dropped_copy_comes_back_on_an_older_folder, kLostWrite}},
     {"S18_tenure", {a_dropped_copy_never_followed_the_primary_that_dropped_it, kLostWrite}},
     {"S19_voters", {a_lone_primary_is_deposed_by_an_eligible_copy, "a stale read"}},
@@ -577,6 +579,8 @@ const std::map<std::string, Telling> kStories{
     {"F2_runs", {a_snapshot_counts_past_the_beat_of_a_silent_keeper, kLostWrite}},
     {"F4_silent", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(false); }, kLostWrite}},
     {"F4_dropped", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(true); }, kLostWrite}},
+    {"F5_spares", {snapshots_are_from_before_a_spare_joined, kLostWrite}},
+    {"F6_stops", {an_intact_copy_returns_to_a_shard_that_went_back, "older folders answer"}},
     {"F4_proved", {only_dropped_copies_come_back, kLostWrite}},
     {"F3_grown", {a_snapshot_is_from_before_its_keepers_joined, "older folders answer"}},
     {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
@@ -678,7 +682,7 @@ std::optional<Violation> search(const std::string& rule) {
 
 class Rule : public testing::TestWithParam<std::string> {
   void TearDown() override {
-    switches()[GetParam()] = switches()["R5_live"] = false;
+    switches()[GetParam()] = switches()["R5_live"] = switches()["F6_stops"] = false;
     Stage::awaited.clear();
   }
 };
@@ -701,7 +705,8 @@ TEST_P(Rule, IsCaughtWhenBroken) {
     const std::optional<Violation> intact = ending_of(kStories.at(rule).story);
     ASSERT_FALSE(intact) << intact->kind << ": " << intact->detail;
   }
-  switches()[rule] = true;
+  // F6 would stop a shard that has lost writes before a client could see that.
+  switches()[rule] = switches()["F6_stops"] = true;
   if (kStories.contains(rule)) Stage::awaited = {kStories.at(rule).violation};
   const std::optional<Violation> caught =
       kStories.contains(rule) ? ending_of(kStories.at(rule).story) : search(rule);

@@ -474,6 +474,32 @@ STORY(SealedFolders, TwoTrustedLogsDoWithoutALongerOneThatCannotBeWritten) {
   EXPECT_LT(story.outage(story.record(0).slots), 5);
 }
 
+STORY(SealedFolders, ByDefaultTwoCopiesTakeTheEndOfALongerLogThatCannotBeWritten) {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, {copies[1], copies[2]}, {kLinkPackets});
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(20ms);
+  power_off(story, story.all());
+  story.network.mend_all();
+  story.set_disk(copies[0], DiskTrouble::kSyncsFail, story.plan.sync_time);
+  power_on(story, story.all());
+  EXPECT_LT(story.outage(story.record(0).slots), 5);
+}
+
+STORY(SealedFolders, AFolderThatWasPutBackIsAdmittedOnlyOnceItsSealKnowsTheNewCopy) {
+  Story story({.shards = 5});
+  const NodeNumber node = story.candidate(0);
+  story.cut_power(node);
+  story.move_folder(node);
+  story.run_for(2s);
+  story.drop<cluster::LastBeat>([&](NodeNumber, NodeNumber to, const auto&) { return to == node; });
+  story.start(node);
+  story.run_for(2s);
+  EXPECT_THAT(story.copies(0), testing::Not(testing::Contains(node)));
+  story.heal();
+}
+
 STORY(SealedFolders, OneMovedFolderNeedsNoOperator) {
   for (const unsigned shards : {1, 3}) {
     Story story({.shards = shards});

@@ -91,10 +91,13 @@ FOLDER_STORY(Survivors, OlderFoldersDoNotPassTheIntactOneForItsFullDisk) {
   for (const NodeNumber node : copies) story.cut_power(node);
   for (const NodeNumber node : {copies[0], copies[1]}) story.damage(node, Damage::kOlder);
   story.set_disk(copies[2], DiskTrouble::kFull, story.plan.sync_time);
+  const auto no_splice = story.network.impair({copies[2]}, story.all(), {kLinkPackets});
   for (const NodeNumber node : copies) story.start(node);
   story.run_for(10s);
   for (const NodeNumber node : copies) EXPECT_EQ(story.read(node, 0), Outcome::kRefused);
   EXPECT_THAT(ask(story, copies[0], "STATUS").text, HasSubstr("has its latest log, but cannot write"));
+  story.network.mend(no_splice);
+  story.run_for(10s);
   story.set_disk(copies[2], DiskTrouble::kNone, story.plan.sync_time);
   story.heal();
 }

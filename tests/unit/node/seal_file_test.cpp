@@ -84,6 +84,13 @@ TEST_F(SealFileTest, ExposesAnOverwriteThatDeletesLaterFiles) {
   EXPECT_EQ(find().match, Match::kNo);
 }
 
+// The program listed the folder before the save whose seal it copied.
+TEST_F(SealFileTest, ExposesASlowCopyThatLacksItsOwnTrace) {
+  run("mkdir b && cp -a n/sealed-* b");
+  shell("sleep 0.2 && rm n/sealed-* && cp -a b/. n");
+  EXPECT_EQ(find().match, Match::kNo);
+}
+
 TEST_F(SealFileTest, ExposesEachWayOfPuttingACopyBack) {
   for (const char* command : {"rm -r n && cp -a b n", "rm -r n && mv b n", "tar -C b -c . | tar -C n -x",
                               "cp -a b/. n", "cp -r b/. n", "sleep 1.1 && rm n/sealed-* && cp -a b/. n",
