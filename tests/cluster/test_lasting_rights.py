@@ -88,7 +88,8 @@ def test_a_reload_fails_if_a_changed_line_is_outranked(make_cluster, folder, lin
     cluster.run("reload", cluster.address)
 
 
-def test_a_reset_does_not_bring_back_a_removed_password(make_cluster, folder):
+@pytest.mark.parametrize("removal", ["last", "earlier", "resetpass"])
+def test_a_reset_does_not_bring_back_a_removed_password(make_cluster, folder, removal):
     lines = "user default on nopass ~* &* +@all\nuser trips on >{} ~* +@all"
     users, old, new = (
         write(folder / "users", lines.format("a")),
@@ -98,7 +99,12 @@ def test_a_reset_does_not_bring_back_a_removed_password(make_cluster, folder):
     cluster = make_cluster(shards=1, replicas=0, acl_file=users)
     user = "user", cluster.address, "trips"
     cluster.run(*user, "--add-password-file", new)
-    cluster.run(*user, "--remove-password-file", old)
+    if removal == "resetpass":
+        cluster.run(*user, "resetpass", "--add-password-file", new)
+    else:
+        cluster.run(*user, "--remove-password-file", old)
+    if removal == "earlier":
+        cluster.run(*user, "--", "-keys")
     write(users, lines.format("b"))
     assert "quorate reload" in refusal(cluster, *user, "--reset")
     cluster.run("reload", cluster.address)

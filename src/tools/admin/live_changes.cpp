@@ -264,14 +264,22 @@ void require_own_password(EveryNode& nodes, const std::string& name, const std::
       "that would lock out the password with which you logged in. Add the new one first, and log in with it");
 }
 
-// The nodes go back to their files as they last read them, which may be from before a rotation.
-void require_no_removed_password(const std::string& stored, const std::string& in_files) {
-  const std::string removed = split_removals(stored).first;
-  for (const absl::string_view hash : absl::StrSplit(removed, ' ', absl::SkipEmpty())) {
-    if (!absl::StrContains(in_files, hash)) continue;
-    throw std::runtime_error(
-        "that would bring back a password that was removed. Nothing was changed. Take it out of the nodes' "
-        "files and run quorate reload first, or add it again");
+// Each node goes back to its files as it last read them, which may be from before a rotation. A password that
+// they have and the user lacks was removed, whichever change did that. A deleted user comes back whole.
+void require_no_removed_password(EveryNode& nodes, const std::string& name, const std::string& stored) {
+  const std::set<std::string> present = absl::StrSplit(split_removals(stored).second, ' ');
+  if (stored.empty() || present.contains("nopass")) return;
+  nodes.ask(share_command("ACL", name, 0, {"RESET"}));
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    if (!node.obeyed()) continue;
+    for (const absl::string_view rule : absl::StrSplit(node.reply.elements.at(1).text, ' ')) {
+      if (!absl::StartsWith(rule, "#") || present.contains(std::string(rule))) continue;
+      throw std::runtime_error(
+          fmt::format("that would bring back a password that was removed, from the files of {}. Nothing was "
+                      "changed. Take "
+                      "it out of the nodes' files and run quorate reload first, or add it again",
+                      node.address.text()));
+    }
   }
 }
 
@@ -367,7 +375,7 @@ void share_user(EveryNode& nodes, const UserChange& change, const client::Access
                                                              : try_action(nodes, change.name, action);
   if (change.name == (access.user.empty() ? "default" : access.user))
     require_own_password(nodes, change.name, rules, access.credentials.password());
-  if (change.kind == Kind::kReset) require_no_removed_password(before, rules);
+  if (change.kind == Kind::kReset && known.value) require_no_removed_password(nodes, change.name, before);
   if (change.kind == Kind::kReset && change.name == "default") require_same_rights_in_rotation(before, rules);
   if (change.kind == Kind::kApplyRules) action = set_rules(rules);
   commit_user(nodes, climb(nodes, "ACL", change.name, known, action),
