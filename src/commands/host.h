@@ -39,6 +39,8 @@ class Host {
   virtual bool has_stood_in_for(Slot /*slot*/) { return false; }
   // Whether the client's map may lack one of today's shards.
   virtual bool may_miss_a_shard(const Session& /*session*/) { return false; }
+  // Whether another primary may refuse this client for its map, after which it begins again with the first.
+  virtual bool may_start_over(const Session& /*session*/) { return false; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
   // Whether the data is so far past its limit that no request at all may add to it.

@@ -72,6 +72,10 @@ bool CommandHost::may_miss_a_shard(const commands::Session& session) {
   return parts_.dispatcher.checks().lost_slots().may_miss_a_shard(static_cast<const Connection&>(session));
 }
 
+bool CommandHost::may_start_over(const commands::Session& session) {
+  return parts_.dispatcher.checks().lost_slots().may_start_over(static_cast<const Connection&>(session));
+}
+
 bool CommandHost::may_evict(Slot slot) { return !parts_.imports.under_way() && is_open(slot, true); }
 
 void CommandHost::push(commands::Session& session, std::string_view message) {

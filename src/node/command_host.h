@@ -40,6 +40,7 @@ class CommandHost final : public FamilyHost {
   std::string_view stand_in_error(const commands::Session& session) override;
   bool has_stood_in_for(Slot slot) override { return parts_.stand_in.covers(slot); }
   bool may_miss_a_shard(const commands::Session& session) override;
+  bool may_start_over(const commands::Session& session) override;
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
   commands::Session* find_session(std::uint64_t id) override;

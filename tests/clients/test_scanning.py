@@ -193,6 +193,38 @@ def test_redis_py_7_reaches_a_shard_that_was_added_while_it_was_idle(make_cluste
         assert program.communicate(" ".join(keys))[0] == "[2, 2, 2] 3\n"
 
 
+CHANGING_CLIENTS = """
+import redis, sys
+loader, deleter, restorer = clients = [redis.RedisCluster("127.0.0.1", int(sys.argv[1])) for _ in range(3)]
+print([client.ping(target_nodes=client.PRIMARIES) for client in clients], flush=True)
+input()
+print(loader.function_load(sys.argv[2]) and "done", flush=True)
+dump = loader.get_primaries()[0].redis_connection.function_dump()
+for change in lambda: deleter.function_delete(sys.argv[3]), lambda: restorer.function_restore(dump):
+    input()
+    print(change() and "done", flush=True)
+"""
+
+
+def test_redis_py_7_changes_functions_at_every_shard_though_it_starts_over(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=1)
+    name = LIBRARY.split()[1].removeprefix("name=")
+    command = [PROGRAMS / "python", "-c", CHANGING_CLIENTS, str(cluster.primary().port), LIBRARY, name]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as program:
+        assert program.stdout.readline() == "[True, True, True]\n"
+        cluster.run("reshard", cluster.address, "--shards", 3, "--yes")
+        primaries = [cluster.primary(shard) for shard in range(3)]
+        for libraries in 1, 0, 1:
+            print(file=program.stdin, flush=True)
+            assert program.stdout.readline() == "done\n"
+            assert [len(primary.call("FUNCTION", "LIST")) for primary in primaries] == [libraries] * 3
+    with primaries[0].connect() as client:
+        assert client.pipeline([("FUNCTION", "FLUSH"), ("FUNCTION", "LOAD", LIBRARY)]) == ["OK", name]
+        assert "already exists" in str(client.call("FUNCTION", "LOAD", LIBRARY))
+        assert client.call("CLIENT", "SETINFO", "lib-name", "redis-py") == "OK"
+        assert "already exists" in str(client.call("FUNCTION", "LOAD", LIBRARY.replace("1", "2")))
+
+
 def test_clients_that_keep_their_first_map_list_every_key_after_reshardings(make_cluster):
     cluster = make_cluster(shards=3, replicas=0, spares=1)
     for n in range(300):

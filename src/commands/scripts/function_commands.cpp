@@ -1,5 +1,8 @@
 // FCALL and FUNCTION.
+#include <absl/hash/hash.h>
 #include <fmt/core.h>
+
+#include <algorithm>
 
 #include "base/codec.h"
 #include "commands/expectation.h"
@@ -17,6 +20,35 @@ namespace {
 using namespace functions;  // NOLINT(google-build-using-namespace)
 using Kind = LibrarySlot::Kind;
 
+constexpr Duration kTimeToStartOver = 30s;
+
+std::size_t digest_of_change(const Call& call) { return absl::HashOf(call.command.id, call[2]); }
+
+void note_change(const Call& call) {
+  call.executor.parts().last_function_change = {digest_of_change(call), call.executor.parts().now};
+}
+
+// A client that a later primary has sent for the map brings this shard's latest change again. An error for
+// that would stop it before it reaches the other shards.
+bool is_starting_over(const Call& call) {
+  const Executor::Parts& parts = call.executor.parts();
+  return parts.last_function_change.digest == digest_of_change(call) &&
+         parts.now < parts.last_function_change.at + kTimeToStartOver &&
+         parts.host.may_start_over(call.session);
+}
+
+bool install_once(const Call& call, const std::vector<Library>& libraries, Policy policy) {
+  const auto is_stored = [&](const Library& library) {
+    const auto stored = stored_library(call, library.name);
+    return stored && stored->code == library.code;
+  };
+  const bool done =
+      policy == Policy::kAppend && is_starting_over(call) && std::ranges::all_of(libraries, is_stored);
+  if (!install(call, libraries, done ? Policy::kReplace : policy)) return false;
+  note_change(call);
+  return true;
+}
+
 void load(Call& call) {
   if (!require_own_shard(call)) return;
   for (std::size_t i = 2; i + 1 < call.size(); ++i) {
@@ -24,7 +56,7 @@ void load(Call& call) {
       return call.fail(fmt::format("ERR Unknown option given: {}", call[i].substr(0, 128)));
   }
   const auto library = compile(call, call.args.back());
-  if (library && install(call, {*library}, call.size() > 3 ? Policy::kReplace : Policy::kAppend)) {
+  if (library && install_once(call, {*library}, call.size() > 3 ? Policy::kReplace : Policy::kAppend)) {
     call.reply.bulk(library->name);
   }
 }
@@ -55,7 +87,9 @@ void fcall(Call& call) {
 
 void erase(Call& call) {
   if (!require_own_shard(call)) return;
-  erase_library(call, call[2]) ? call.reply.ok() : call.fail("ERR Library not found");
+  if (!erase_library(call, call[2]) && !is_starting_over(call)) return call.fail("ERR Library not found");
+  note_change(call);
+  call.reply.ok();
 }
 
 void flush(Call& call) {
@@ -174,7 +208,7 @@ void restore(Call& call) {
     if (!library) return;
     libraries.push_back(std::move(*library));
   }
-  if (install(call, libraries, policy)) call.reply.ok();
+  if (install_once(call, libraries, policy)) call.reply.ok();
 }
 
 constexpr Flags kChanges = kWrite | kNoScript | kForEveryShard;

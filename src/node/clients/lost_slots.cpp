@@ -67,6 +67,10 @@ bool LostSlots::may_miss_a_shard(const Connection& client) const {
   return client.map_shown_at < shards_changed_at_ && !client.gateway && !client.is_of_migration();
 }
 
+bool LostSlots::may_start_over(const Connection& client) const {
+  return shards_changed_at_ != Instant() && fetches_map_when_told(client);
+}
+
 resp::Reason LostSlots::send_for_map(Connection& client, const commands::Command& command,
                                      Instant now) const {
   const bool was_told = std::exchange(client.map_fetched_at, now) >= shards_changed_at_;

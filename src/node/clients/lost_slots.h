@@ -40,6 +40,8 @@ class LostSlots {
   bool could_mislead(const Connection& client, const commands::Prepared& request) const;
   // Whether the primaries of the client's map may not include every shard.
   bool may_miss_a_shard(const Connection& client) const;
+  // Whether the client answers such a refusal, at any node, by sending the command to every primary again.
+  bool may_start_over(const Connection& client) const;
   // Notes that a request which could mislead is refused, and gives the reason.
   resp::Reason send_for_map(Connection& client, const commands::Command& command, Instant now) const;
 
