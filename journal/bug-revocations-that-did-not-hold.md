@@ -48,6 +48,10 @@ The first message after a pause now waits for a comparison, and a node that has 
 - A cut-off node still lets an old password in to run `status`, `recover` and the like. That was [closed later](bug-old-login-at-a-cut-off-node.md).
 - A link that a thief of the old secret opened in a live node's name was [closed later](bug-false-link-outlasts-the-secret.md).
 - A change cannot be confirmed while a shard is out of reach, because that shard may be serving by itself.
+  An expected failure demanded success there, which would be a false report. A lease that needs a majority would make it true, but would stop a shard that is left alone, against promise 4.
+  `test_a_revocation_that_a_dead_shard_cannot_confirm_holds_at_the_others` replaced that script.
+- A replica that cannot save users is not admitted. To admit it by the users in its memory was weighed, by reading only. It would restart with the old users and could lead, and the lease trusts that a shard's possible leaders know every change.
+  A fix must keep the users in the shard's log too, which was not built.
 
 ## Tests
 

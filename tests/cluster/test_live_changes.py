@@ -225,6 +225,17 @@ def test_a_change_to_a_user_is_not_called_done_while_a_shard_may_lack_it(make_cl
     )
 
 
+def test_a_revocation_that_a_dead_shard_cannot_confirm_holds_at_the_others(make_cluster, folder):
+    cluster = make_cluster(shards=3, replicas=0)
+    *live, dead = (cluster.primary(shard) for shard in range(3))
+    user = "user", live[0].address, "leaver"
+    cluster.run(*user, "on ~* +@all", "--add-password-file", write(folder / "password", "pw"))
+    assert all(logs_in(node, "leaver", "pw") for node in live)
+    dead.kill()
+    assert "is deleted on 2 nodes" in refusal(cluster, *user, "--delete")
+    assert not any(logs_in(node, "leaver", "pw") for node in live)
+
+
 @pytest.fixture
 def secured(make_cluster, folder):
     """Two shards with TLS, whose nodes each have their own copy of the secret."""
