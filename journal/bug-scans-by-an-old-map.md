@@ -90,3 +90,13 @@ A node that restarted and joined another shard still answered for that shard alo
 **What remains.** The third row, and a new node with an empty folder at an old node's address.
 
 **Tests.** The two `test_a_node_that_restarts_and_...` in `tests/cluster/test_moved_scans.py`. Both missed keys without the fix.
+
+## `KEYS` across a restart
+
+A model tester showed the third row: redis-py got 752 of 1,500 keys, with no error. That row avoided repeats at the price of a silent miss, which is the worse of the two. So `KEYS` now covers the same slots as `SCAN`.
+
+**Cost.** `KEYS` at all primaries lists such a node's earlier shard twice, and fails while that shard is down, as `SCAN` does.
+
+**What remains.** A new node with an empty folder at an old node's address.
+
+**Test.** `test_a_node_that_restarts_and_leads_another_shard_still_scans_its_old_slots`. It used to demand that `KEYS` repeats nothing, and now demands each node's exact list.

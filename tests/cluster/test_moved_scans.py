@@ -90,8 +90,9 @@ def test_a_node_that_restarts_and_leads_another_shard_still_scans_its_old_slots(
     cluster = filled(make_cluster, shards=2, replicas=0, spares=1)
     old_map = [cluster.primary(0), cluster.primary(1)]
     restart_and_move(cluster, *old_map)
-    assert gather(old_map, scan) == KEYS
-    assert sorted(key for shard in (0, 1) for key in cluster.primary(shard).call("KEYS", "*")) == sorted(KEYS)
+    assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
+    assert sorted(list_keys(cluster.primary(0))) == sorted(key for key in KEYS if cluster.shard_of(key) == 0)
+    assert sorted(list_keys(cluster.primary(1))) == sorted(KEYS)
 
 
 def test_a_node_that_restarts_and_follows_another_shard_still_lists_its_old_slots(make_cluster):

@@ -21,7 +21,6 @@ bool fetches_map_when_told(const Connection& client) {
 void LostSlots::update(const replication::View& view, bool leading, Instant now) {
   if (!(slots_ - view.slots).empty()) in_every_map_at_ = now + kNewsTakes;
   slots_ = view.slots;
-  leading_ = leading;
   if (leading) led_ = led_ | view.slots;
   if (leading && std::exchange(last_led_, view.shard).value_or(view.shard) != view.shard)
     shards_changed_at_ = now;
@@ -48,15 +47,14 @@ SlotSet LostSlots::of_shard(const replication::View& view, const cluster::Routin
   return shard != nullptr ? viewed | shard->slots | shard->had : viewed;
 }
 
-// A node with no shard refuses what it does not cover. SCAN may repeat keys, but a restart must not make KEYS
-// do so for a client whose map is right.
-SlotSet LostSlots::covered(const Connection& client, const commands::Prepared& request,
-                           const replication::View* view, const cluster::Routing& routing) const {
+// A node with no shard refuses what it does not cover. A client whose map is right gets some keys twice,
+// which is safer than that another client misses them.
+SlotSet LostSlots::covered(const commands::Prepared& request, const replication::View* view,
+                           const cluster::Routing& routing) const {
   if (view == nullptr) return led_;
   const commands::Command& command = *request.command;
   const SlotSet own = of_shard(*view, routing);
-  const bool map_is_old = !leading_ && !client.readonly;
-  const SlotSet all = command.has(commands::kPaged) || map_is_old ? own | led_ | inherited_ : own | led_;
+  const SlotSet all = own | led_ | inherited_;
   // A scan that began at another copy of the shard has none of this node's past.
   return !continues_scan(command, request.args, all) && continues_scan(command, request.args, own) ? own
                                                                                                    : all;

@@ -27,9 +27,9 @@ class LostSlots {
   void update(const cluster::Routing& routing, Instant now);
   // The slots that some map may give to the view's shard.
   static SlotSet of_shard(const replication::View& view, const cluster::Routing& routing);
-  // What this client's SCAN or KEYS must list: those, and the slots of the other shards that this node has
+  // What this SCAN or KEYS must list: those, and the slots of the other shards that this node has
   // led. `view` may be null.
-  SlotSet covered(const Connection& client, const commands::Prepared& request, const replication::View* view,
+  SlotSet covered(const commands::Prepared& request, const replication::View* view,
                   const cluster::Routing& routing) const;
   // What the next run must inherit. A replica's slots count, since it may be promoted and die before it
   // knows.
@@ -49,7 +49,6 @@ class LostSlots {
   SlotSet slots_;
   SlotSet led_;
   SlotSet inherited_;
-  bool leading_ = false;
   bool arriving_ = false;
   Instant in_every_map_at_{};
   std::optional<ShardId> last_led_;

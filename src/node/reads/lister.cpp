@@ -32,7 +32,7 @@ LateAnswer Lister::list(Connection& client, const commands::Prepared& request, s
                         Instant now) {
   const replication::View* const view = replica_.view();
   const SlotSet covered =
-      applies_to(client, request) ? lost_slots_.covered(client, request, view, router_.routing()) : SlotSet();
+      applies_to(client, request) ? lost_slots_.covered(request, view, router_.routing()) : SlotSet();
   if (covered.empty()) return client.listing.reset(), nullptr;
   const commands::Command& command = *request.command;
   const bool paged = command.has(commands::kPaged);

@@ -1,5 +1,5 @@
 """Stock clients are idle while a primary is stopped, comes back as a spare, and takes the place of a stopped replica of the other
-shard. It has an emptied folder in one case, and keeps its folder and leads that shard in the other. SCAN and KEYS at every
+shard. Its folder was emptied. SCAN and KEYS at every
 primary must then list every key or fail. With --control the clients connect afterwards."""
 
 import contextlib
@@ -7,12 +7,12 @@ import shutil
 import time
 
 from commands_kit import Application, await_as_spare, fill, primaries, shards, stop_until_replaced, up
-from kit import CONTROL, C, children, command_of, end, until
+from kit import CONTROL, children, command_of, end
 
 KEYS = [f"hold:{i}" for i in range(1500)]
 
 
-def listings(emptied, first_port):
+def listings(first_port):
     with (
         up("--shards", 2, "--spares", 1, "--racks", 7, port=first_port) as (root, nodes),
         children() as spawn,
@@ -32,14 +32,12 @@ def listings(emptied, first_port):
         assert all(set(client(order)["value"]) == set(KEYS) for order, client in clients.items())
         command = command_of(by_port[mover])
         stop_until_replaced(by_port[mover], seed)
-        if emptied:
-            shutil.rmtree(command[command.index("--dir") + 1])
+        shutil.rmtree(command[command.index("--dir") + 1])
         spawn(command)
         await_as_spare(mover, seed)
         stop_until_replaced(by_port[replica], seed)
         if mover not in shards(seed)[1]:
             return None  # The cluster has placed its copies otherwise.
-        assert emptied or until(lambda: C(mover)("CLUSTER", "FAILOVER") == "OK", 20)
         time.sleep(3)
         answers = {order: client(order) for order, client in (clients or connect()).items()}
         return {
@@ -48,9 +46,6 @@ def listings(emptied, first_port):
         }
 
 
-emptied, kept = listings(True, 9000) or listings(True, 9100), listings(False, 9200) or listings(False, 9300)
-assert emptied and kept
-end(
-    {*emptied.values(), *kept.values()} <= {len(KEYS), "an error"},
-    f"of {len(KEYS)} keys, redis-py got {emptied} after an emptied folder, and {kept} after a kept one",
-)
+got = listings(9000) or listings(9100)
+assert got
+end({*got.values()} <= {len(KEYS), "an error"}, f"of {len(KEYS)} keys, redis-py got {got}")
