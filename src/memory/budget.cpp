@@ -30,7 +30,12 @@ std::int64_t Budget::kept_from(Rank rank) const {
 
 std::size_t Budget::allowance(const Part& part, std::size_t held) const {
   const std::int64_t bytes = static_cast<std::int64_t>(held) + room_ - kept_from(part.rank);
-  return std::cmp_greater(bytes, least()) ? bytes : least();
+  if (std::cmp_greater(bytes, least())) return bytes;
+  // A flood must not cost other clients their writes. So clients give up most of their least allowance, if
+  // that is enough to leave some room.
+  const std::int64_t to_the_end = static_cast<std::int64_t>(held) + room_ - kept_from(Rank::kWork) / 4;
+  const bool saves_writes = part.rank == Rank::kClients && std::cmp_greater(to_the_end, least() / 4);
+  return saves_writes ? std::min<std::size_t>(to_the_end, least()) : least();
 }
 
 // What the parts are about to free.

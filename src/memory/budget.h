@@ -30,8 +30,8 @@ enum class Rank : std::uint8_t {
 struct Part {
   std::string_view name;              // In INFO and metrics. Static.
   std::function<std::size_t()> held;  // Must be cheap.
-  // Is told after each reading how much it may hold, which is never under Budget::least(). Empty for a part
-  // that is only shown.
+  // Is told after each reading how much it may hold, which is under Budget::least() only for clients. Empty
+  // for a part that is only shown.
   std::function<void(std::size_t)> allow;
   Rank rank = Rank::kWork;
 };

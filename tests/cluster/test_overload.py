@@ -221,6 +221,21 @@ def test_a_failover_and_its_backlog_are_only_a_wait(cluster):
     assert clients.errors() == []
 
 
+def test_not_even_a_flood_is_shed_in_the_first_seconds_after_a_failover(cluster, server):
+    old = cluster.primary()
+    assert server.call("SET", "fares", 1) == "OK"
+    outlast_the_first_election()
+    with server.connect() as client:
+        killed_at = time.monotonic()
+        old.pause()
+        client.send(("SET", "fares", 2))  # A gateway sees an outage only if a request meets it.
+        old.kill()
+        heir = cluster.wait_for_heir(0, old)
+    with Flood(heir if server is old else server) as flood:
+        wait_until(lambda: SHED in flood.errors(), "a request to be shed", 20)
+        assert time.monotonic() - killed_at > 3
+
+
 def test_a_client_that_turns_its_replies_off_amid_refusals_is_closed(cluster):
     def batch(key, n):
         return [slow_push(key, n), (b"CLIENT", "REPLY", "SKIP"), ("SET", key + "quiet", n)]

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import ssl
+import struct
 import time
 
 import pytest
@@ -55,6 +56,29 @@ def test_no_handshake_is_computed_for_a_client_that_has_left(server):
             return time.clock_gettime(clock) - before
 
     assert cost_of_a_crowd(leaves=True) < cost_of_a_crowd(leaves=False) / 3
+
+
+def test_the_latest_hellos_are_answered_first(server):
+    """In their order, each client of a storm would be answered only as it gives up."""
+
+    def answered_ago(client):
+        last_data_received = 52  # In struct tcp_info.
+        return struct.unpack_from(
+            "I", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 64), last_data_received
+        )
+
+    hello = hello_of(server.access()[1])
+    with contextlib.ExitStack() as stack:
+        server.pause()
+        crowd = [
+            stack.enter_context(socket.create_connection((server.host, server.port), 60))
+            for _ in range(CROWD)
+        ]
+        for client in crowd:
+            client.sendall(hello)
+        server.resume()
+        assert all(client.recv(1) for client in crowd)
+        assert answered_ago(crowd[-1]) > sorted(map(answered_ago, crowd))[CROWD // 2]
 
 
 def test_a_request_that_follows_its_handshake_at_once_is_served_though_input_ends(server):

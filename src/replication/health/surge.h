@@ -17,14 +17,15 @@ class Surge {
   // Takes how much of the stream every follower has, and where it ends. The stream is prompt while what is on
   // its way would take no longer than `margin`.
   void observe(Offset delivered, Offset end, Duration margin, Instant now) {
-    const auto waited = static_cast<double>(std::exchange(on_its_way_, end - std::min(delivered, end)));
-    const bool prompt = waited <= recent_ * Seconds(margin).count();
     const std::optional<Offset> before = std::exchange(delivered_, delivered);
     const Seconds passed = now - std::exchange(observed_at_, now);
     if (!before || delivered < *before || passed <= 0s) return;
     const auto follow = [&](double& mean, double sample, Seconds over) {
       mean += (sample - mean) * std::min(passed / over, 1.0);
     };
+    // This is a mean too, since clients that write in step leave nothing on its way between their rounds.
+    follow(on_its_way_, static_cast<double>(end - std::min(delivered, end)), kRecent);
+    const bool prompt = on_its_way_ <= recent_ * Seconds(margin).count();
     // A rate becomes usual once it has been carried promptly, so the newest sample does not count yet.
     follow(usual_, recent_, prompt ? kLearnPrompt : goes_on() ? kLearnSurge : kLearnLate);
     follow(recent_, static_cast<double>(delivered - *before) / passed.count(), kRecent);
@@ -45,7 +46,7 @@ class Surge {
   static constexpr Seconds kLearnSurge = 120s;
 
   std::optional<Offset> delivered_;
-  std::uint64_t on_its_way_ = 0;
+  double on_its_way_ = 0;
   Instant observed_at_{};
   double recent_ = 0;  // Both in bytes a second.
   double usual_ = 0;

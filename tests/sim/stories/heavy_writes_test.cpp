@@ -58,6 +58,17 @@ STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
   story.heal();
 }
 
+// The delay stands for the queue that the burst builds on the primary's link.
+STORY(HeavyWrites, ADelayThatComesWithThemCostsNoPrimary) {
+  Story story(with_wide_links(1));
+  story.run_for(3s);
+  const NodeNumber busy = story.primary(0);
+  Writers writers(story, 0);
+  story.network.impair({busy}, story.all_but({busy}), {.loss = 0, .least_delay = 20ms}, true);
+  EXPECT_FALSE(writers.write_until([&] { return story.primary(0) != busy; }, 5s));
+  story.heal();
+}
+
 STORY(HeavyWrites, APrimaryThatFallsSickUnderThemIsStillReplaced) {
   Story story(with_wide_links(1));
   const NodeNumber sick = story.primary(0);

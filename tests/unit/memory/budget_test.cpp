@@ -89,6 +89,14 @@ TEST_F(BudgetTest, IsExhaustedOnlyByWhatCannotBeFreedAtOnce) {
   }
 }
 
+TEST_F(BudgetTest, AFloodIsClosedBeforeItExhaustsALittleRoom) {
+  other = 940;
+  sockets[1] = 30;
+  read_anew();
+  EXPECT_FALSE(budget.exhausted());
+  EXPECT_TRUE(room.is_overdrawn(0));
+}
+
 TEST_F(BudgetTest, TakesNoMoreThanTheMachineHas) {
   other = 100;
   budget.bound_room(50 * kMega);
