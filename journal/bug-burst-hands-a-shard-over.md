@@ -17,7 +17,8 @@ With every machine's link held to 25 MB/s, the filler got `TRYAGAIN` instead, in
 
 **Cost.** A primary that falls sick during a surge, and still delivers twice its usual stream, stays for up to 85 s longer. A replica of 0.3.0 ignores the new field of the echo. The second rule's effect on peak throughput was not measured.
 
-**Tests.** The drills `write-burst` and `logger-power-cuts`, `surge_test.cpp`, and `HeavyWrites.APrimaryThatFallsSickUnderThemIsStillReplaced`.
+**Tests.** The drills `write-burst` and `logger-power-cuts`, `surge_test.cpp`, `HeavyWrites.ADelayThatComesWithThemCostsNoPrimary` and `HeavyWrites.APrimaryThatFallsSickUnderThemIsStillReplaced`.
 A story of the burst was tried first. The simulator's TCP keeps one packet in flight on a capped link, so it builds no queue.
+`write-burst` passes without the first fix, so the story puts a delay in the queue's place. That story also showed that clients which write in step ended a surge after 3 s, until the backlog was averaged.
 
-**What remains, by reading.** A load that fills the link for over 85 s, or grows to that slowly, looks the same as a capped link. Its primary may then hand over.
+**Still open.** A load that fills the link for over 85 s, or grows to that slowly, looks the same as a capped link. Its primary may then hand over (`OpenBugs.ALoadThatFillsItsLinkForMinutesCostsNoPrimary`). A surge with no end would never let a sick primary of a busy, noisy shard be replaced.

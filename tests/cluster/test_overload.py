@@ -223,12 +223,13 @@ def test_a_failover_and_its_backlog_are_only_a_wait(cluster):
 
 def test_not_even_a_flood_is_shed_in_the_first_seconds_after_a_failover(cluster, server):
     old = cluster.primary()
-    assert server.call("SET", "fares", 1) == "OK"
     outlast_the_first_election()
     with server.connect() as client:
-        killed_at = time.monotonic()
+        assert client.call("SET", "fares", 1) == "OK"
         old.pause()
         client.send(("SET", "fares", 2))  # A gateway sees an outage only if a request meets it.
+        time.sleep(0.3)  # The outage's length.
+        killed_at = time.monotonic()
         old.kill()
         heir = cluster.wait_for_heir(0, old)
     with Flood(heir if server is old else server) as flood:

@@ -4,9 +4,7 @@ import contextlib
 import ctypes
 import os
 import resource
-import signal
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -34,34 +32,6 @@ def resident(pid, fields=("RssAnon", "RssShmem")):
         )
     except OSError:
         return 0
-
-
-class Peak(threading.Thread):
-    """The most MiB that any of the processes has held. One that passes `cap` is killed, as its container would do."""
-
-    def __init__(self, pids, cap=2500):
-        super().__init__(daemon=True)
-        self.pids, self.cap, self.each, self.killed = pids, cap, {p: 0 for p in pids}, set()
-        self.start()
-
-    def run(self):
-        for _ in range(100_000):
-            for pid in self.pids:
-                self.each[pid] = max(self.each[pid], now := resident(pid))
-                if now > self.cap and pid not in self.killed:
-                    self.killed.add(pid)
-                    os.kill(pid, signal.SIGKILL)
-            time.sleep(0.002)
-
-    @property
-    def most(self):
-        return max(self.each.values())
-
-
-def info(port, section="memory"):
-    with contextlib.closing(C(port)) as c:
-        pairs = (line.split(":", 1) for line in c("INFO", section).split() if ":" in line)
-        return {k: int(v) if v.isdigit() else v for k, v in pairs}
 
 
 def fill(port, size=100_000, prefix="fill"):

@@ -59,14 +59,23 @@ STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
 }
 
 // The delay stands for the queue that the burst builds on the primary's link.
-STORY(HeavyWrites, ADelayThatComesWithThemCostsNoPrimary) {
+bool keeps_its_primary_through_a_burst(Duration length) {
   Story story(with_wide_links(1));
   story.run_for(3s);
   const NodeNumber busy = story.primary(0);
   Writers writers(story, 0);
   story.network.impair({busy}, story.all_but({busy}), {.loss = 0, .least_delay = 20ms}, true);
-  EXPECT_FALSE(writers.write_until([&] { return story.primary(0) != busy; }, 5s));
+  const bool replaced = writers.write_until([&] { return story.primary(0) != busy; }, length);
   story.heal();
+  return !replaced;
+}
+
+STORY(HeavyWrites, ADelayThatComesWithThemCostsNoPrimary) {
+  EXPECT_TRUE(keeps_its_primary_through_a_burst(5s));
+}
+
+STORY(OpenBugs, ALoadThatFillsItsLinkForMinutesCostsNoPrimary) {
+  expect_failure(keeps_its_primary_through_a_burst(120s), "the primary stays");
 }
 
 STORY(HeavyWrites, APrimaryThatFallsSickUnderThemIsStillReplaced) {
@@ -76,6 +85,19 @@ STORY(HeavyWrites, APrimaryThatFallsSickUnderThemIsStillReplaced) {
   writers.write_until([] { return false; }, 3s);
   story.network.impair({sick}, story.all_but({sick}), {.loss = 0, .least_delay = 20ms}, true);
   EXPECT_TRUE(writers.write_until([&] { return story.primary(0) != sick; }, 2s));
+  story.heal();
+}
+
+STORY(OpenBugs, ACopyOnACrawlingLinkComesBackUnderHeavyWrites) {
+  Story story(with_wide_links(1));
+  const NodeNumber away = story.candidate(0);
+  Writers writers(story, 0, 1);
+  story.kill(away);
+  writers.write_until([] { return false; }, 500ms);
+  story.network.impair({story.primary(0)}, {away},
+                       {.packets = kLinkPackets, .loss = 0, .least_delay = 150ms});
+  story.start(away);
+  expect_failure(writers.write_until([&] { return story.copies(0).size() == 3; }, 10s), "the copy returns");
   story.heal();
 }
 

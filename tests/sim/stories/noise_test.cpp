@@ -119,6 +119,48 @@ STORY(Sickness, AMachineThatStuttersOrHasASlowDiskIsFoundAmidThePeaksNoise) {
   }
 }
 
+STORY(OpenBugs, AStutteringMachineLeavesWithinTwoSecondsAmidThePeaksNoise) {
+  double longest = 0;
+  for (unsigned seed = 1; seed <= 20 && longest < 2; ++seed) {
+    Ward ward({.seed = seed, .shards = 5, .racks = 5, .latency = 5ms});
+    lag_now_and_then(ward, ward.stage.random);
+    ward.run_for(10s);
+    const NodeNumber sick = ward.candidate(0);
+    ward.inflict("stutter", {sick});
+    longest = std::max(longest, ward.seconds_until_out(sick));
+  }
+  expect_failure(longest < 2, fmt::format("it left after {:.1f} s", longest));
+}
+
+STORY(OpenBugs, AHostThatIsSlowInSpellsIsNotAdmittedAgainAndAgain) {
+  Ward ward;
+  const NodeNumber slow = ward.candidate(0);
+  for (int spell = 0; spell < 20; ++spell) {
+    const auto harm =
+        ward.network.impair({slow}, ward.all_but({slow}), {.loss = 0, .least_delay = 30ms}, true);
+    ward.run_for(2s);
+    ward.network.mend(harm);
+    ward.run_for(4s);
+  }
+  expect_failure(ward.events("evict") <= 2, fmt::format("it was dropped {} times", ward.events("evict")));
+}
+
+STORY(OpenBugs, APrimaryThatLosesPacketsDropsNoHealthyReplica) {
+  bool dropped = false;
+  for (unsigned seed = 1; seed <= 100 && !dropped; ++seed) {
+    Ward ward({.seed = seed, .shards = 5, .racks = 5, .latency = 5ms});
+    lag_now_and_then(ward, ward.stage.random);
+    ward.run_for(10s);
+    const cluster::Record before = ward.record(0);
+    const NodeNumber sick = ward.primary(0);
+    ward.inflict("mtu-hole", {sick});
+    ward.seconds_until_out(sick);
+    for (const cluster::Member& member : before.in_sync)
+      dropped |= member != before.primary() && ward.records.ever_dropped(before, member.copy);
+  }
+  expect_failure(!dropped, "every replica stays");
+}
+
 // On its own evidence a shard needs 3.2 s for a delay that stands out so little.
 STORY(Sickness, AHostThatOneShardHasFoundSlowLeavesAnotherSooner) {
   Ward ward({.shards = 5, .racks = 5, .nodes_per_host = 3, .latency = 5ms});
