@@ -27,8 +27,6 @@ constexpr Duration kTimeToSendBatch = 20ms;
 constexpr std::int64_t kHangUpsOfPool = 4;
 // So many are more likely a flood than bulk loads. Served one after another, they catch up and show which.
 constexpr std::size_t kCrowdOfHidden = 12;
-constexpr Duration kExcusedFor = 3s;
-constexpr Duration kExcusedWhileShrinking = 1s;
 
 }  // namespace
 
@@ -98,7 +96,7 @@ void Scheduler::move(Claim& claim, bool aside) {
 // Clients that hang up and dial again never push. The more of them give up, the shorter the queue is kept.
 bool Scheduler::belongs_aside(const Claim& claim, const UserQueue& user, Instant now) const {
   const Duration waited = now - claim.since;
-  if (claim.kind != Claim::Kind::kClient || waited < kSetAsideAfter || now < excused_until_) return false;
+  if (claim.kind != Claim::Kind::kClient || waited < kSetAsideAfter || excuse_.holds(now)) return false;
   if (claim.heavy_ && claim.pressure_.is_suspect(now)) return true;
   if (claim.heavy_ && hidden_ >= kCrowdOfHidden && claim.pressure_.is_hidden(now)) return true;
   return user.gave_up >= kHangUpsOfPool && claim.turn >= kShortTurn &&
@@ -172,7 +170,7 @@ void Scheduler::charge(Claim& claim, Duration took) {
 
 bool Scheduler::may_shed(const Claim& claim, Instant now) const {
   return claim.kind != Claim::Kind::kExempt && claim.heavy_ && claim.pressure_.is_flood() &&
-         now >= excused_until_;
+         !excuse_.holds(now);
 }
 
 std::vector<Claim*> Scheduler::take_overdue(Instant now) {
@@ -193,19 +191,12 @@ bool Scheduler::note_hang_up(const Claim& claim, Instant now) {
   return user.gave_up >= kHangUpsOfPool;
 }
 
-void Scheduler::excuse(Instant now) {
-  excused_until_ = now + kExcusedFor;
-  excused_backlog_ = 0;
-}
-
-void Scheduler::judge_excuse(std::size_t backlog, bool is_late, Instant now) {
-  if (now >= excused_until_) return;
-  if (now + kExcusedWhileShrinking < excused_until_) {
-    excused_backlog_ = backlog;
-  } else if (backlog < excused_backlog_ - excused_backlog_ / 32 && is_late) {
-    excused_backlog_ = backlog;
-    excused_until_ = now + kExcusedWhileShrinking;
-  }
+Backlog Scheduler::backlog(Instant now) const {
+  Backlog sum;
+  for_each_claim([&](const Claim& claim) {
+    sum.add({claim.pressure_.backlog(), now >= claim.since + kSetAsideAfter});
+  });
+  return sum;
 }
 
 void Scheduler::tend(Instant now) {
@@ -214,8 +205,6 @@ void Scheduler::tend(Instant now) {
   const std::int64_t halvings = std::min<std::int64_t>((now - halved_at_) / 1s, 62);
   if (halvings > 0) halved_at_ = now;
   std::size_t hidden = 0;
-  std::size_t backlog = 0;
-  bool is_late = false;
   for (auto& [key, user] : users_) {
     user.turns >>= halvings;
     user.gave_up >>= halvings;
@@ -223,14 +212,10 @@ void Scheduler::tend(Instant now) {
       if (Claim& claim = *next++->second; !belongs_aside(claim, user, now)) move(claim, false);
     }
   }
-  for_each_claim([&](const Claim& claim) {
-    is_late |= now >= claim.since + kSetAsideAfter;
-    backlog += claim.pressure_.backlog();
-    hidden += claim.pressure_.overflows() ? 1 : 0;
-  });
+  for_each_claim([&](const Claim& claim) { hidden += claim.pressure_.overflows() ? 1 : 0; });
   std::erase_if(users_, [](const auto& entry) { return entry.second.empty() && entry.second.turns == 0; });
   hidden_ = hidden;
-  judge_excuse(backlog, is_late, now);
+  if (excuse_.holds(now)) excuse_.judge(backlog(now), now);
 }
 
 }  // namespace quorate::overload

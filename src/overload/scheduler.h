@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "overload/excuse.h"
 #include "overload/pressure.h"
 
 namespace quorate::overload {
@@ -121,7 +122,9 @@ class Scheduler {
   // not run.
   bool note_hang_up(const Claim& claim, Instant now);
   // The backlog that follows comes from an outage, so all wait their turns for as long as it shrinks.
-  void excuse(Instant now);
+  void excuse(Instant now) { excuse_.begin(now); }
+  void share(const Excuse& wider) { excuse_.last_as_long_as(wider); }
+  Backlog backlog(Instant now) const;
 
   // Call it while any claim waits, even if none can have a turn.
   void tend(Instant now);
@@ -133,7 +136,6 @@ class Scheduler {
   static void put(Claim& claim, UserQueue& user, bool aside);
   static void take_out(Claim& claim);
   static void move(Claim& claim, bool aside);
-  void judge_excuse(std::size_t backlog, bool is_late, Instant now);
 
   std::map<std::string, UserQueue, std::less<>> users_;
   std::size_t waiting_ = 0;
@@ -145,8 +147,7 @@ class Scheduler {
   Instant next_tending_ = Instant::min();
   Instant halved_at_{};
   std::size_t hidden_ = 0;
-  Instant excused_until_ = Instant::min();
-  std::size_t excused_backlog_ = 0;
+  Excuse excuse_;
 };
 
 }  // namespace quorate::overload

@@ -237,10 +237,28 @@ void Turns::sweep(Load& load, Instant now) {
   }
 }
 
+// A client takes its whole backlog from one queue to the next, so only their sum shows whether it shrinks.
+void Turns::judge_excuse(Instant now) {
+  constexpr Duration kJudgeEvery = 20ms;
+  if (std::exchange(excused_at_, loads_.last_excuse()) != loads_.last_excuse()) {
+    thread_.excuse(excused_at_);
+    excuse_.begin(excused_at_);
+  }
+  if (!excuse_.holds(now) || now < next_judging_) return;
+  next_judging_ = now + kJudgeEvery;
+  overload::Backlog backlog = thread_.backlog(now);
+  for (const Load& load : loads_.all()) backlog.add(load.queue.backlog(now));
+  excuse_.judge(backlog, now);
+  thread_.share(excuse_);
+  for (Load& load : loads_.all()) {
+    if (!QUORATE_BROKEN("shed_backlog")) load.queue.share(excuse_);
+  }
+}
+
 // Shards' turns and the thread's alternate, so that neither kind starves the other. Clients that are set
 // aside have only refusals coming, so they get little time while others wait for a shard.
 Instant Turns::serve(Instant now) {
-  if (std::exchange(excused_at_, loads_.last_excuse()) != loads_.last_excuse()) thread_.excuse(excused_at_);
+  judge_excuse(now);
   const bool was_idle = spent_in_round_ < overload::kTimePerTurn;
   for (Load& load : loads_.all()) {
     if (!load.over && !load.queue.empty() && now >= load.next_sweep) sweep(load, now);

@@ -54,12 +54,15 @@ class Turns {
   void shed(Client& client, ShardIndex shard, Instant now) const;
   void serve_next(overload::Scheduler& queue, const Load* load, Instant now);
   void sweep(Load& load, Instant now);
+  void judge_excuse(Instant now);
 
   Parts& parts_;
   Loads& loads_;
   overload::Scheduler thread_;
   overload::Resends resends_{parts_.table};
   Instant excused_at_ = Instant::min();
+  overload::Excuse excuse_;
+  Instant next_judging_ = Instant::min();
   Instant next_turn_of_aside_ = Instant::min();
   Nanos spent_in_round_{};
 

@@ -15,6 +15,11 @@ const DataLink* carrier_of(const NodeLinks& links, bool writes, Instant now) {
   return !writes && links.uses_bypass(now) ? links.bypass : links.shared;
 }
 
+void pass_on_excuse(Load& load, Instant last_excuse) {
+  if (std::exchange(load.excused_at, last_excuse) != last_excuse && !QUORATE_BROKEN("shed_backlog"))
+    load.queue.excuse(last_excuse);
+}
+
 }  // namespace
 
 // The window does not count requests that the forwarder keeps off the link, so none is accepted meanwhile.
@@ -60,6 +65,7 @@ Load& Loads::limit(DataLink& link, Instant now) {
   if (load == nullptr) {
     QUORATE_PROBE("a gateway limits what it sends to a shard");
     load = &loads_.emplace_back(link);
+    pass_on_excuse(*load, last_excuse_);
   }
   load->needed_at = now;
   return *load;
@@ -95,8 +101,7 @@ void Loads::turn(Instant now) {
     if (!load.queue.empty() && !(load.has_room(true, now) && load.has_room(false, now))) load.needed_at = now;
     load.heard_at = std::max(load.links.heard_at(), dialler_.said_busy_at(link->node()));
     if (QUORATE_BROKEN("shed_in_silence")) load.heard_at = now;
-    if (std::exchange(load.excused_at, last_excuse_) != last_excuse_ && !QUORATE_BROKEN("shed_backlog"))
-      load.queue.excuse(load.excused_at);
+    pass_on_excuse(load, last_excuse_);
     const bool ends = now > load.needed_at + kKeepIdleLoad || now > load.heard_at + kSilenceOfSickShard;
     if (load.shed > 0 && (now >= load.next_report || ends)) {
       link->send({"GATEWAY", "SHED", std::to_string(std::exchange(load.shed, 0))});

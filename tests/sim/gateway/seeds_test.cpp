@@ -22,6 +22,13 @@ TEST(Gateways, KeepEveryRule) { expect_every_rule_kept(run_seed, 400); }
 // A subscription moves to another shard, whose primary fails before the new spare link is whole.
 TEST(Gateways, KeepOldLinksUntilTheSpareIsWhole) { EXPECT_FALSE(run_seed(2167, Detail::kSilent).violation); }
 
+// Clients take an outage's backlog from one shard's queue to another's.
+TEST(Gateways, ShedNoBacklogOfAnOutage) {
+  for (const std::uint64_t seed :
+       {64, 480, 1236, 1388, 2332, 2640, 900244, 900540, 901608, 901740, 1001572, 1002472})
+    EXPECT_FALSE(run_flood(seed, Detail::kSilent).violation) << "seed " << seed;
+}
+
 TEST(Gateways, KeepOrderThoughNodesLoseIt) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     const std::optional<Violation> violation = run_trial(seed, Detail::kSilent, false).violation;
