@@ -156,3 +156,34 @@ def test_a_node_looks_at_the_socket_although_it_has_read_the_push_first(make_clu
         consumer.close()
         node.resume()
         assert producer.read() == 1 == producer.call("LLEN", "q")
+
+
+def test_a_node_takes_nothing_for_a_consumer_that_closed_before_its_pop_was_read(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    with node.connect() as producer, node.connect() as consumer:
+        assert consumer.call("CLIENT", "SETNAME", "consumer") == "OK" and producer.call("PING") == "PONG"
+        node.pause()
+        producer.send(("PING",))  # The node then reads the producer first.
+        consumer.send(("BLPOP", "q", 0))
+        consumer.close()
+        producer.send(("RPUSH", "q", "job"))
+        node.resume()
+        assert [producer.read(), producer.read()] == ["PONG", 1]
+        wait_until(lambda: "name=consumer" not in producer.call("CLIENT", "LIST"), "the node to notice")
+        assert producer.call("LLEN", "q") == 1
+
+
+def test_nothing_is_taken_for_a_consumer_that_has_left_a_unix_socket(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(unix_socket=folder / "socket"), cluster.primary()
+    with socket.socket(socket.AF_UNIX) as proxy:
+        proxy.settimeout(30)
+        proxy.connect(str(folder / "socket"))
+        proxy.sendall(b"BLPOP q 0.01\r\n")
+        assert proxy.recv(100) == b"*-1\r\n"
+        gateway.pause()
+        proxy.sendall(b"BLPOP q 0\r\n")
+        proxy.shutdown(socket.SHUT_WR)
+        assert node.call("RPUSH", "q", "job") == 1
+        gateway.resume()
+        assert proxy.recv(1) == b"" and node.call("LLEN", "q") == 1

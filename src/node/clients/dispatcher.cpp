@@ -197,8 +197,8 @@ void Dispatcher::note_answered_elsewhere(Connection& client) {
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
-  // The element may have come while the pop waited for its turn, after its consumer had left.
-  if (client.input_ended() && request.command != nullptr && request.command->has(commands::kBlocking) &&
+  // The element may have come while the pop was unread or waited for its turn, after its consumer had left.
+  if (request.command != nullptr && request.command->has(commands::kBlocking) &&
       request.command->has(commands::kWrite) && !client.in_multi &&
       os::peer_end(client.fd()) >= os::PeerEnd::kPerhapsGone) [[unlikely]]
     return finish(client), false;
