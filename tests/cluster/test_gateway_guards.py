@@ -1,5 +1,6 @@
 """A gateway lets no stranger in, and lets no request harm its neighbours without end."""
 
+import os
 import contextlib
 import socket
 import subprocess
@@ -139,3 +140,18 @@ def test_writes_that_are_too_large_for_the_node_all_get_its_error(make_cluster, 
             "EXECABORT" if in_transaction else "ERR"
         ] * 3
         assert client.call("DBSIZE") == 1
+
+
+def test_a_gateway_stops_although_its_password_file_hangs(make_cluster, folder):
+    (folder / "password").write_text("any\n")
+    gateway = make_cluster(1, 0).add_gateway(user="default", password_file=folder / "password")
+    os.mkfifo(folder / "pipe")
+    os.rename(folder / "pipe", folder / "password")
+
+    def open_once_it_is_read():
+        with contextlib.suppress(OSError):
+            return os.open(folder / "password", os.O_WRONLY | os.O_NONBLOCK)
+
+    with os.fdopen(wait_until(open_once_it_is_read, "a read of the pipe"), "w"):
+        gateway.signal(15)
+        assert gateway.wait_down(20) == 0

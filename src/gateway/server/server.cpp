@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 
 #include "base/log_words.h"
 #include "gateway/server/doors.h"
@@ -78,6 +79,11 @@ class Server {
     for (Instant due = turn(); !stopped(); due = turn()) loop_.turn(due);
     if (replaced_) os::log_info("Passed {} clients to the new gateway", gateway_.stats().clients_passed_on);
     os::log_info("Stopped");
+    // A read of a file is under way and may hang, so its thread cannot be joined.
+    if (next_file_check_ == kNever) {
+      os::flush_log();
+      std::_Exit(0);
+    }
   }
 
  private:
