@@ -275,3 +275,24 @@ def test_a_half_upgraded_cluster_is_restored_whole_or_not_at_all(cluster, folder
         assert [cluster.call("SET", key, "later") for key in keys] == ["OK"] * 3
         cluster.run("restore", cluster.address, backup, "--replace", "--yes", *options, check=possible)
         assert [cluster.call("GET", key) for key in keys] == ["saved" if possible else "later"] * 3
+
+
+def test_a_gateways_links_take_up_the_new_level(cluster):
+    gateway, last = cluster.add_gateway(start=False), cluster.replicas(0)[0]
+    for node in cluster.nodes:
+        if node is not last:
+            install(cluster, node, NEW)
+    shard = next(shard for shard in (1, 2) if cluster.primary(shard) is not last)
+    key = cluster.key(shard)
+    charge = [("MULTI",), ("ONCE", f"{key}token", 600_000, "INCR", key), ("SET", f"{key}log", 1), ("EXEC",)]
+    gateway.program = NEW
+    gateway.start()
+    with gateway.connect() as client:
+        assert client.pipeline(charge)[-1] == [1, "OK"]
+        install(cluster, last, NEW)
+        later = last.admin("NODE")["protocol_level"]
+        wait_until(lambda: levels(cluster) == {later}, "the level to rise")
+        assert client.call("SETRANGE", f"{key}ballast", 4 << 20, "x") > 0
+        assert client.call("CONFIG", "SET", "maxmemory", "1mb") == "OK"
+        wait_until(lambda: "OOM" in str(client.call("SET", f"{key}log", 1)), "a full shard")
+        wait_until(lambda: str(client.pipeline(charge)[-1]).startswith("INDOUBT"), "doubt of the repeat", 30)

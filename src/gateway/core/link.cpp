@@ -113,6 +113,15 @@ void Link::log_in() {
 
 void Link::greet() {
   log_in();
+  say_hello();
+}
+
+void Link::raise_level() {
+  level_ = dialler_.level;
+  say_hello();
+}
+
+void Link::say_hello() {
   if (level_ >= kThirdProtocolLevel && stale_reads_)
     return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_), "STALEREADS"});
   if (level_ >= kThirdProtocolLevel)

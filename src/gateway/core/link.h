@@ -132,8 +132,10 @@ class Link : SocketUser {
   bool borrows_for(const Login& login) const { return login_.get() == &login && password_ != login.password; }
   bool slow_to_greet(Instant now) const;
   bool garbled() const { return garbled_; }
-  // What the node was told that this link speaks. It stays as it is when the level in force rises.
+  // What the node was told that this link speaks.
   ProtocolLevel level() const { return level_; }
+  // Tells the node of the level that is now in force. That brings one reply.
+  void raise_level();
   // For the error reply that on_reply() has been given: the node's code for it, or else what its words say.
   resp::Reason reason_of(std::string_view reply) const { return code_ ? *code_ : resp::reason_of(reply); }
   bool has_code() const { return code_.has_value(); }  // No script can have made the error up.
@@ -181,6 +183,7 @@ class Link : SocketUser {
   void end_greeting();
   void log_in();
   void greet();
+  void say_hello();
   void take_greeting(std::string_view reply);
 
   Dialler& dialler_;
@@ -192,7 +195,7 @@ class Link : SocketUser {
   const resp::Protocol protocol_;
   const bool stale_reads_;
   const bool watches_;
-  const ProtocolLevel level_;
+  ProtocolLevel level_;
   Socket* socket_;
   int greetings_left_;
   int relay_replies_left_ = 0;  // They come before the greetings.

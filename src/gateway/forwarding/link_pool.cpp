@@ -47,11 +47,15 @@ void DataLink::note_sender(Request& request) {
   constexpr std::int64_t kSample = 64;
   tracks |= request.command().tracked;
   senders_.count(request.origin->eager);
+  if (shared && level() < pool_.dialler_.level && pool_.dialler_.level >= kThirdProtocolLevel) [[unlikely]] {
+    request.sent()->follows_setting = true;
+    return raise_level();
+  }
   if (senders_.arrivals < kSample) return;
   const bool patient = std::exchange(senders_, {}).is_rare();
   if (!shared || level() < kThirdProtocolLevel || std::exchange(said_patient_, patient) == patient) return;
   QUORATE_PROBE("a gateway tells a node of its clients' pace");
-  request.sent()->follows_pace = true;
+  request.sent()->follows_setting = true;
   send({"GATEWAY", "PACE", patient ? "1" : "0"});
 }
 
@@ -79,7 +83,7 @@ void DataLink::on_reply(std::string_view reply) {
     if (const auto notice = resp::LoadNotice::parse(reply)) return pool_.user_.on_notice(*this, *notice);
   }
   if (std::exchange(limiting_, false)) return;
-  if (!in_flight.empty() && std::exchange(in_flight.front()->sent()->follows_pace, false)) return;
+  if (!in_flight.empty() && std::exchange(in_flight.front()->sent()->follows_setting, false)) return;
   if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
   if (!std::exchange(cleaning, false) || reply.starts_with('-'))
     return pool_.drop(*this, "an unexpected reply");

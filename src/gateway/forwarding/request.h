@@ -23,13 +23,13 @@ struct Waiting {
 // It is among a link's requests in flight.
 struct Sent {
   DataLink* link = nullptr;
-  std::uint32_t cancels = 0;  // How many of its client's pending cancels it named.
-  bool expects = false;       // GATEWAY EXPECT went before it.
-  std::uint32_t ahead = 0;    // How many requests were in flight before it.
-  bool understood = false;    // The node has accepted that expectation.
-  bool overtaken = false;     // Since it was sent, an earlier request has had to go again.
-  bool follows_pace = false;  // The reply to a GATEWAY PACE comes first.
-  bool is_last_look = false;  // It blocks, but its client can wait no longer.
+  std::uint32_t cancels = 0;     // How many of its client's pending cancels it named.
+  bool expects = false;          // GATEWAY EXPECT went before it.
+  std::uint32_t ahead = 0;       // How many requests were in flight before it.
+  bool understood = false;       // The node has accepted that expectation.
+  bool overtaken = false;        // Since it was sent, an earlier request has had to go again.
+  bool follows_setting = false;  // The reply to a GATEWAY PACE or HELLO comes first.
+  bool is_last_look = false;     // It blocks, but its client can wait no longer.
 };
 using Attempt = std::variant<Behind, Waiting, Sent>;
 
