@@ -256,3 +256,14 @@ def test_a_request_whose_client_hung_up_is_not_counted_as_failed(make_cluster):
             client.read()
     wait_until(lambda: gateway.metric("requests_waiting") == 0, "it to be given up")
     assert (gateway.metric("requests_failed_total"), gateway.metric("requests_abandoned_total")) == (0, 1)
+
+
+@pytest.mark.slow  # Under a sanitizer the first transaction can outlast the hold time.
+def test_large_transactions_that_nobody_reads_pile_up_at_the_first_try(make_cluster):
+    gateway = make_cluster(shards=1, replicas=0).add_gateway(hold_time=1)
+    with gateway.connect() as client:
+        assert client.call("SET", "large", "x" * 1_000_000) == "OK"
+        client.send(*[("MULTI",), *[("GET", "large")] * 20, ("EXEC",)] * 10)
+        wait_until(lambda: gateway.metric("memory_clients_bytes") > 2_000_000, "replies to pile up")
+        gateway.signal(15)
+        assert gateway.wait_down(20) == 0

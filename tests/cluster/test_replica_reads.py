@@ -12,9 +12,10 @@ def reader(node):
     return connection
 
 
-def test_a_replica_answers_reads_and_redirects_the_rest(make_cluster):
+@pytest.mark.parametrize("settings", [{"hold_time": "60s"}, pytest.param({}, marks=pytest.mark.slow)])
+def test_a_replica_answers_reads_and_redirects_the_rest(make_cluster, settings):
     # A read is redirected once it has waited for hold-time, as it may behind 40 MB under a sanitizer.
-    cluster = make_cluster(shards=2, hold_time="60s")
+    cluster = make_cluster(shards=2, **settings)
     key, elsewhere = cluster.key(0), cluster.key(1)
     with cluster.primary(0).connect() as primary, reader(cluster.replicas(0)[0]) as replica:
         for value in range(200):
