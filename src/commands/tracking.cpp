@@ -111,6 +111,7 @@ std::optional<Tracking> Tracking::read(const Tracking* before, resp::Args args, 
   }
   const std::string error = turn_tracking_on(tracking, args.subspan(3));
   if (!error.empty()) return reply.error(error), std::nullopt;
+  tracking.opted = before != nullptr && before->opted && before->mode == tracking.mode;
   return tracking;
 }
 

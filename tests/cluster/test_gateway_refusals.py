@@ -96,3 +96,21 @@ def test_no_deletion_overtakes_what_a_full_shard_has_refused(make_cluster, reque
         assert cluster.primary().call("CONFIG", "SET", "maxmemory", "4mb") == "OK"
         assert client.pipeline(requests)[0].code == "OOM" and client.call("GET", "k") == "1"
         assert client.call("FLUSHALL") == "OK"
+
+
+def test_a_transaction_of_messages_does_not_spread_a_refusal_to_other_shards(cluster):
+    later = [("MULTI",), ("PUBLISH", "news", 1), ("EXEC",), ("SET", cluster.key(1), 1)]
+    assert across_an_outage(cluster, ("GET", cluster.key(0)), later)[-1] == "OK"
+
+
+def test_nothing_runs_behind_a_first_request_whose_login_no_node_could_judge(cluster):
+    gateway = cluster.add_gateway(hold_time=2)
+    for node in cluster.nodes:
+        node.pause()
+    with gateway.connect() as client:
+        client.send(("RPUSH", "q", 0), ("RPUSH", "q", 1), ("ONCE", "{q}token", 9000, "RPUSH", "q", 2))
+        assert client.read().code == "TRYAGAIN"
+        for node in cluster.nodes:
+            node.resume()
+        assert [str(client.read()).split()[0] for _ in range(2)] == ["TRYAGAIN", "INDOUBT"]
+        wait_until(lambda: client.call("LLEN", "q") == 0, "a read of the empty list", 30)

@@ -252,3 +252,27 @@ def test_a_function_reaches_a_new_shard_of_which_the_gateway_has_not_heard(netwo
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == "lib"
         assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2]
+
+
+def test_a_shard_that_has_lost_a_script_does_not_speak_for_the_others(make_cluster):
+    cluster = make_cluster(replicas=0)
+    operator = cluster.add_gateway()
+    with cluster.add_gateway().connect() as client:
+        for n, (first, second, third) in enumerate(itertools.permutations(map(cluster.key, range(3)))):
+            body = f"return {n}"
+            assert client.call("EVAL", body, 1, first) == n and operator.call("SCRIPT", "FLUSH") == "OK"
+            assert client.call("EVAL", body, 1, second) == n
+            assert client.call("EVALSHA", hashlib.sha1(body.encode()).hexdigest(), 1, third) == n
+
+
+def test_a_flush_holds_for_a_user_who_may_not_ask_about_scripts(make_cluster):
+    cluster = make_cluster(replicas=0)
+    for node in cluster.nodes:
+        assert node.call("ACL", "SETUSER", "app", "on", ">secret", "~*", "+@all", "-script") == "OK"
+    with cluster.add_gateway().connect() as client:
+        assert client.call("AUTH", "app", "secret") == "OK"
+        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        assert client.call("EVALSHA", SHA, 1, cluster.key(1)) == 1
+        assert cluster.add_gateway().call("SCRIPT", "FLUSH") == "OK"
+        assert "NOSCRIPT" in str(client.call("EVALSHA", SHA, 1, cluster.key(2)))
+        assert client.call("SCRIPT", "EXISTS", SHA).code == "NOPERM"

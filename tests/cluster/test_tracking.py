@@ -416,3 +416,33 @@ def test_caches_behind_gateways_end_up_right_after_faults(make_cluster, track, c
         for task in tasks:
             task.result()
         wait_until(lambda: all(is_right(*each) for each in caches), "every cache to be right")
+
+
+def test_a_choice_outlasts_a_repeat_of_tracking_on(server, track):
+    cache = track(server, "OPTIN")
+    assert cache.call("CLIENT", "CACHING", "YES") == cache.call("CLIENT", "TRACKING", "ON", "OPTIN") == "OK"
+    assert "caching-yes" in str(cache.call("CLIENT", "TRACKINGINFO"))
+    assert cache.call("GET", "k") is None and server.call("INCR", "k") == 1
+    cache.awaits("k")
+
+
+@pytest.mark.parametrize(("mode", "choice"), [("OPTIN", "NO"), ("OPTOUT", "YES"), ("OPTIN", "MAYBE")])
+def test_a_wrong_choice_does_not_abort_its_transaction(server, track, mode, choice):
+    cache = track(server, mode)
+    for command in ("MULTI",), ("CLIENT", "CACHING", choice), ("INCR", "k"):
+        cache.call(*command)
+    error, count = cache.call("EXEC")
+    assert isinstance(error, Error) and count == 1
+
+
+def test_a_reply_that_waits_for_one_shard_leaves_no_old_value_of_another_in_a_cache(make_cluster, track):
+    cluster = make_cluster(shards=2, replicas=0, spares=1, **PATIENT)
+    cache, key = track(cluster.add_gateway()), cluster.key(0)
+    assert cache.call("SET", cluster.key(1), 0) == "OK"
+    cache.fetch(key)
+    cluster.primary(1).pause()
+    cache.connection.send(("SET", cluster.key(1), 1), ("SET", key, 1))
+    assert cache.connection.read() == ["invalidate", EVERYTHING]
+    cluster.primary(1).resume()
+    assert cache.read() == cache.read() == "OK"
+    cache.awaits(key)

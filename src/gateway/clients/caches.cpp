@@ -59,12 +59,12 @@ void client_caching(Call& call) {
   resp::Writer writer(answer);
   Tracking::answer_caching(client.tracking.get(), call[2], writer);
   const bool refused = answer.view().starts_with('-');
-  if (client.transaction) client.transaction->rejected |= refused;
-  if (!client.transaction || refused) return call.reply.raw(answer.view());
-  // The node only has to put an OK among the replies, and a link always tracks with OPTIN.
-  constexpr std::array<std::string_view, 3> kYes{"CLIENT", "CACHING", "YES"};
+  if (!client.transaction) return call.reply.raw(answer.view());
+  // The node only has to put an OK or an error among the replies, and a link always tracks with OPTIN.
+  const std::string_view wrong_choice = call.is(2, "yes") ? "NO" : call[2];
+  const std::array<std::string_view, 3> words{"CLIENT", "CACHING", refused ? wrong_choice : "YES"};
   Call queued = call;
-  queued.args = kYes;
+  queued.args = words;
   enqueue(queued);
 }
 
@@ -255,7 +255,21 @@ bool Caches::follow_map() {
   return owners != owners_ && !QUORATE_BROKEN("tracking_new_primary");
 }
 
+// A reply that waits for one shard must not leave old values of the others in a cache. The invalidations keep
+// their places too, for the replies that are still to come.
+void Caches::overtake_slow_replies(Instant now) {
+  constexpr Duration kLookEvery = 250ms;
+  if (now < next_look_at_held_) return;
+  next_look_at_held_ = now + kLookEvery;
+  for (const auto& [id, behind] : std::exchange(held_before_, std::exchange(held_, {}))) {
+    const auto found = clients_.find(id);
+    if (found != clients_.end() && !found->second->replies.has_left(behind))
+      found->second->replies.overtake(commands::encode_invalidation(resp::Protocol::kResp3, {}));
+  }
+}
+
 Instant Caches::turn(Instant now) {
+  overtake_slow_replies(now);
   Instant due = kNever;
   std::erase_if(broadcasts_, [](const auto& each) { return each.use_count() == 1; });
   for (const std::shared_ptr<Broadcast>& broadcast : broadcasts_) {

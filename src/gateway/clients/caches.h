@@ -37,6 +37,8 @@ class Caches {
   void wait_ended(Client& client);
   // That write may run after the client's next read, so NOLOOP must no longer hide it.
   void write_left_in_doubt(Client& client);
+  // An invalidation waits behind this reply, which may hold the value that it is about.
+  void note_held(const Client& client, Ticket behind) { held_[client.id] = behind; }
   // Call it last in a turn. Returns when it is next due.
   Instant turn(Instant now);
 
@@ -55,6 +57,7 @@ class Caches {
   void tell(std::string_view key, const commands::ReaderTable::Readers& readers);
   void evict_some();
   bool follow_map();
+  void overtake_slow_replies(Instant now);
 
   Parts& parts_;
   std::uint64_t last_writer_;                 // It starts at random, so that gateways differ.
@@ -66,6 +69,9 @@ class Caches {
   commands::ReaderTable table_;
   // The clients whose open transactions have a tracked script, or a tracked read behind a write.
   std::set<std::uint64_t> mixed_transactions_;
+  // What note_held() was told since the last look, and before it, by client.
+  std::map<std::uint64_t, Ticket> held_, held_before_;
+  Instant next_look_at_held_ = Instant::min();
   std::string entry_;
   std::size_t most_bytes_ = kMostBytes;
   std::uint64_t map_version_ = 0;

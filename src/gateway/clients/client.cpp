@@ -123,6 +123,12 @@ void Client::on_message(std::int64_t count, std::string_view elements) {
   clients.count(*this);
 }
 
+void Client::on_invalidation(std::string_view push) {
+  const std::size_t overtaken = blocking ? 1 : 0;
+  if (replies.size() > overtaken) clients.caches().note_held(*this, replies.next_ticket() - 1 - overtaken);
+  on_message(2, push.substr(push.find('$')));
+}
+
 void Client::drop_cache() {
   static const std::string push = commands::encode_invalidation(resp::Protocol::kResp3, {});
   if (tracking) on_invalidation(push);

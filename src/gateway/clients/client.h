@@ -107,6 +107,11 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     std::uint64_t position = UINT64_MAX;
     bool exists = false;
   };
+  // No node has judged the login that the client's first request needed.
+  struct Unadmitted {
+    std::uint64_t until;  // What had arrived by then gets the same error (N7).
+    resp::Refusal error;
+  };
   // A SUBSCRIBE that the nodes have yet to confirm.
   struct Subscribing {
     Ticket ticket;
@@ -126,10 +131,11 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   }
   bool needs_looks() const { return (wait != Wait::kNone && wait != Wait::kTurn) || closing; }
   bool is_being_shed() const { return claim && claim->sheds(position); }
+  bool is_unadmitted() const { return unadmitted && position < unadmitted->until; }
   std::size_t memory() const;
   void extend_unawareness();
   bool is_writer(std::uint64_t number) const { return number != 0 && number == writer; }
-  void on_invalidation(std::string_view push) { on_message(2, push.substr(push.find('$'))); }
+  void on_invalidation(std::string_view push);
 
   std::size_t on_input(std::string_view bytes) override;
   void on_preview() const override { prefetch_bytes(this, sizeof *this); }
@@ -187,6 +193,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::string share_of;          // The user as whom it took another's place, whoever it has become since.
   std::shared_ptr<Login> candidate;
   Instant candidate_since;
+  std::unique_ptr<Unadmitted> unadmitted;
   Instant map_awaited_until = kNever;
   std::uint64_t map_seen = 0;
   resp::Protocol protocol = resp::Protocol::kResp2;

@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "commands/parts.h"
 #include "gateway/clients/clients.h"
+#include "gateway/forwarding/errors.h"
 
 namespace quorate::gateway {
 namespace {
@@ -23,6 +24,14 @@ Rule default_rule(const commands::Command& command) {
 
 // A web page can make a browser post commands to a port on its machine.
 bool is_http(Args args) { return commands::is_word(args[0], "post") || commands::is_word(args[0], "host:"); }
+
+void refuse_unadmitted(Call& call) {
+  const resp::Refusal& error = call.client.unadmitted->error;
+  const bool is_once = call.command.keys.inner_at != 0;  // Nobody has looked for its token.
+  call.fail(is_once ? as_doubt(error).text : error.text);
+  // The next try may succeed, and then what follows would run outside its transaction, or unwatched.
+  call.client.closing |= call.command.group == commands::Group::kTransactions && !is_once;
+}
 
 }  // namespace
 
@@ -132,15 +141,17 @@ void Clients::dispatch(Call& call) {
   const commands::Command& command = call.command;
   const Rule& rule = rules_[command.id];
   // Whatever goes to a node needs a link, and so a login.
-  if (!client.login && (!command.has(commands::kNoAuth) || rule.handler == forward)) {
+  const bool needs_login = !command.has(commands::kNoAuth) || rule.handler == forward;
+  if (client.is_unadmitted() && needs_login) return refuse_unadmitted(call);
+  if (!client.login && needs_login) {
     if (!call.await_verdict("", "")) return;
     std::shared_ptr<Login> login = std::move(client.candidate);
-    if (!call.admits(*login)) {
-      // The next try may succeed, and then what follows would run outside its transaction, or unwatched.
-      client.closing |=
-          command.group == commands::Group::kTransactions && resp::worth_retrying(login->reason);
-      return;
+    if (!login->accepted() && resp::worth_retrying(login->reason)) {
+      client.unadmitted = std::make_unique<Client::Unadmitted>(
+          Client::Unadmitted{client.socket->arrived(), as_worded(login->reason, login->refusal)});
+      return refuse_unadmitted(call);
     }
+    if (!call.admits(*login)) return;
     call.log_in(std::move(login), client.protocol);
   }
   // What ONCE holds reaches a node as it is, so it must be fit for a transaction.

@@ -36,14 +36,18 @@ bool still_exists(Call& call, const ScriptCache::Use& use) {
       std::ranges::find_if(shards, [&](ShardIndex shard) { return use.ran_on.contains(shard); });
   if (shards.empty() || call.shard() == kNoShard) return true;
   const bool can_tell = witness != shards.end() || shards.size() == map.active().size();
-  if (witness != shards.end()) shards = {*witness, call.shard()};
+  const bool asks_all = witness == shards.end();
+  const bool needs_no_right = call.parts.dialler.level >= kFourthProtocolLevel;
+  if (!asks_all) shards = {*witness, call.shard()};
   std::vector<Command*> requests;
-  for (const ShardIndex shard : shards)
-    requests.emplace_back(&call.aside(shard, {"SCRIPT", "EXISTS", use.sha}))->hasty_wait =
-        kLongestScriptCheck;
+  for (const ShardIndex shard : shards) {
+    requests.push_back(needs_no_right ? &call.aside(shard, {"GATEWAY", "STORED", use.sha})
+                                      : &call.aside(shard, {"SCRIPT", "EXISTS", use.sha}));
+    requests.back()->hasty_wait = kLongestScriptCheck;
+  }
   call.send_all(requests,
                 [&client, &cache = call.parts.scripts, login = client.login, sha = std::string(use.sha),
-                 shards, can_tell](PartReplies parts, resp::Writer& /*reply*/) {
+                 shards, can_tell, asks_all](PartReplies parts, resp::Writer& /*reply*/) {
                   ScriptCache::Use* const use = cache.find(login->user, sha);
                   client.script_check = {client.position, !can_tell};
                   for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i) {
@@ -52,6 +56,8 @@ bool still_exists(Call& call, const ScriptCache::Use& use) {
                     if (lacks_it) use->ran_on.erase(shards[i]);
                     if (parts[i] == "*1\r\n:1\r\n") use->note_stored(shards[i]);
                   }
+                  // One shard's no says nothing of the others, and the next round has one witness fewer.
+                  if (!client.script_check.exists && !asks_all) client.script_check = {};
                 });
   call.run_alone();
   call.put_off = true;

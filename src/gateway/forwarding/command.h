@@ -88,7 +88,9 @@ struct Command : CommandTraits {
   // Whether it takes effect in order with its client's other commands for the slot.
   bool is_ordered() const { return pinned_shard == kNoShard; }
   // It names no key, and may change any.
-  bool spans_slots() const { return slot == kNoSlot && kind == Kind::kWrite && (runs_others || flushes); }
+  bool spans_slots() const {
+    return slot == kNoSlot && kind == Kind::kWrite && !may_only_read && (runs_others || flushes);
+  }
   bool blocks() const { return carrier == Carrier::kBlocking; }
   bool has_expired(Instant now) const { return timeout.is_firm && now >= timeout.at; }
   // Whether GATEWAY PLACE goes first.
