@@ -1,7 +1,7 @@
 """A gateway lets no stranger in, and lets no request harm its neighbours without end."""
 
-import os
 import contextlib
+import os
 import socket
 import subprocess
 import threading
