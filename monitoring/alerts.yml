@@ -15,8 +15,9 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.job }} take no writes"
 
       # The other alerts of this group need a node that answers.
+      # A pod that does not run is no target, so a job that has lost all its targets counts as down for a day.
       - alert: QuorateClusterDown
-        expr: max by (job) (up{job=~"quorate.*"}) == 0
+        expr: group by (job) (last_over_time(up{job=~"quorate.*"}[1d])) unless on (job) up == 1
         for: 30s
         labels: { severity: critical }
         annotations:

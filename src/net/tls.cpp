@@ -211,7 +211,10 @@ TlsContext::TlsContext(TlsFiles files)
   valid_from_ = unix_seconds(X509_get0_notBefore(SSL_CTX_get0_certificate(context)));
   expires_at_ = unix_seconds(X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
   const Verification check = verify_own(context, X509_PURPOSE_SSL_SERVER);
-  for (const STACK_OF(X509) * chain : {chain_of(context), X509_STORE_CTX_get0_chain(check.get())}) {
+  const STACK_OF(X509)* const path = X509_STORE_CTX_get0_chain(check.get());
+  // A file may also hold certificates that a sound path does not need, such as an old cross-signature.
+  const bool sound = X509_STORE_CTX_get_error(check.get()) == X509_V_OK;
+  for (const STACK_OF(X509) * chain : {path, sound ? path : chain_of(context)}) {
     for (int i = 0; i < sk_X509_num(chain); ++i)
       expires_at_ = std::min(expires_at_, unix_seconds(X509_get0_notAfter(sk_X509_value(chain, i))));
   }
@@ -250,7 +253,9 @@ std::unique_ptr<TlsSession> TlsContext::accept(bool demand_certificate) const {
   return std::make_unique<TlsSession>(ssl);
 }
 
-std::unique_ptr<TlsSession> TlsContext::connect(const std::string& host) const {
+std::unique_ptr<TlsSession> TlsContext::connect(const std::string& name) const {
+  // An absolute name ends in a dot, which certificates and server names leave out.
+  const std::string host = name.size() > 1 && name.ends_with('.') ? name.substr(0, name.size() - 1) : name;
   SSL* const ssl = SSL_new(context_.get());
   if (!host.empty()) SSL_set1_host(ssl, host.c_str());
   // A proxy in front of several servers chooses by this name. An address may not be given as one.

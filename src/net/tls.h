@@ -77,8 +77,8 @@ class TlsContext {
   explicit TlsContext(TlsFiles files);
 
   std::unique_ptr<TlsSession> accept(bool demand_certificate) const;
-  // The peer's certificate must name `host`, unless that is empty.
-  std::unique_ptr<TlsSession> connect(const std::string& host = "") const;
+  // The peer's certificate must have `name`, unless that is empty.
+  std::unique_ptr<TlsSession> connect(const std::string& name = "") const;
 
   // The files' new contents, if any has changed. Throws like the constructor, or if a sound certificate would
   // give way to a flawed one.

@@ -257,6 +257,7 @@ def test_each_alert_fires_when_it_should_and_is_explained(tmp_path):
         for name, (quiet, changes) in CASES.items()
         for test in (case(quiet, []), case(quiet | changes, [name]))
     ]
+    tests.append(case({"up": "1x50 stale"}, ["ClusterDown"]))  # No pod runs, so the job has no target.
     (tmp_path / "tests.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": tests}))
     promtool("check", "rules", ALERTS)
     promtool("test", "rules", tmp_path / "tests.yml")

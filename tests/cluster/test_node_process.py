@@ -74,6 +74,22 @@ def test_systemd_hears_of_the_start_the_pulse_and_the_stop(lone, folder):
         wait_until(lambda: manager.recv(100) == b"STOPPING=1")
 
 
+def test_systemd_hears_of_the_start_though_its_socket_was_full(lone, folder):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(folder / "notify"))
+        manager.settimeout(30)
+        with pytest.raises(BlockingIOError):
+            while True:
+                with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as other:
+                    other.sendto(b"STATUS=other", str(folder / "notify"))
+        lone.env = {"NOTIFY_SOCKET": str(folder / "notify")}
+        lone.start()
+        assert lone.call("PING") == "PONG"
+        while (heard := manager.recv(100)) == b"STATUS=other":
+            pass
+        assert heard == b"READY=1"
+
+
 def test_keys_expire_unread_on_every_copy(make_cluster):
     cluster = make_cluster(shards=1)
     with cluster.primary().connect() as client:

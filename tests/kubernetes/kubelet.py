@@ -152,7 +152,9 @@ class Kubelet:
             self.api.call("POST", "/api/v1/nodes", {"metadata": metadata, "status": {"capacity": room}})
         default = {"name": "zonal", "annotations": {"storageclass.kubernetes.io/is-default-class": "true"}}
         zonal = {"metadata": default, "provisioner": "test", "volumeBindingMode": "WaitForFirstConsumer"}
-        self.api.call("POST", "/apis/storage.k8s.io/v1/storageclasses", zonal)
+        self.api.call(
+            "POST", "/apis/storage.k8s.io/v1/storageclasses", zonal | {"allowVolumeExpansion": True}
+        )
         for work in (
             self.follow_pods,
             self.provide_volumes,

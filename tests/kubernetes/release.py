@@ -125,7 +125,8 @@ class Release:
         )
 
     def job_succeeded(self):
-        jobs = self.api.call("GET", f"/apis/batch/v1/namespaces/{NAMESPACE}/jobs")["items"]
+        creating = "labelSelector=app.kubernetes.io/component=create"
+        jobs = self.api.call("GET", f"/apis/batch/v1/namespaces/{NAMESPACE}/jobs?{creating}")["items"]
         return [job["status"].get("succeeded") for job in jobs] == [1]
 
     def wait_settled(self):

@@ -7,7 +7,7 @@ from control_plane import HERE, NAMESPACE, Refused
 from harness import wait_until
 from harness.process import signal_at_once
 from kubelet import MACHINES, RACK, ZONE, fetch
-from release import GATEWAYS, NODES, PATIENCE
+from release import APPS, GATEWAYS, NODES, PATIENCE
 
 
 def by_pod(status):
@@ -186,6 +186,44 @@ def test_a_cluster_grows_and_shrinks_as_the_manual_says(release):
     release.wait(lambda: len(by_pod(release.status())) == 3, "the others to be FAIL")
     for pod in leaving:
         release.tool("forget", f"{pod.name}.{NODES}")
+    finish_with_no_error([load])
+
+
+def test_no_rollback_or_old_consent_removes_a_node_that_has_not_been_drained(release):
+    release.install(shrinkTo=3)
+    release.apply(shards=2)
+    release.wait_settled()
+    release.tool("reshard", "--shards", "2", "--yes")
+    nodes = release.pods("node")
+
+    def assert_stopped(change):
+        assert change.returncode != 0 and "quorate-guard" in change.stderr
+        guard = wait_until(lambda: next((pod for pod in release.pods("guard") if pod.crash), None))
+        assert [f"{pod.name}." in guard.crash for pod in nodes] == [False] * 3 + [True] * 3
+        assert release.pods("node") == nodes
+        guard.crash = None
+
+    assert_stopped(release.try_apply(shards=1))
+    assert_stopped(release.helm("rollback", "quorate", "1"))
+    release.tool("reshard", "--shards", "1", "--yes")
+    for pod in nodes[3:]:
+        release.tool("drain", "--node", f"{pod.name}.{NODES}")
+    assert release.helm("rollback", "quorate", "1").returncode == 0, release.kubelet.crashes
+    assert [pod.process.wait_down() for pod in nodes[3:]] == [0] * 3
+
+
+def test_disks_and_memory_grow_as_the_manual_says(release):
+    release.install()
+    load, larger = release.load(GATEWAYS), {"memory": "4Gi", "disk": "16Gi"}
+    assert "delete statefulset quorate-node --cascade=orphan" in release.try_apply(nodes=larger).stderr
+    for pod in release.pods("node"):
+        claim = {"spec": {"resources": {"requests": {"storage": "16Gi"}}}}
+        release.api.call("PATCH", f"{HERE}/persistentvolumeclaims/data-{pod.name}", claim)
+    release.api.call("DELETE", f"{APPS}/statefulsets/quorate-node", {"propagationPolicy": "Orphan"})
+    release.wait(lambda: not release.api.call("GET", f"{APPS}/statefulsets")["items"], "its deletion")
+    release.apply(nodes=larger)
+    release.wait_settled()
+    assert [pod.container["resources"]["limits"]["memory"] for pod in release.pods("node")] == ["4Gi"] * 3
     finish_with_no_error([load])
 
 

@@ -9,7 +9,7 @@ from harness import quorate
 
 
 def render(folder, **values):
-    done = helm(folder, "template", "rides", CHART, values=values)
+    done = helm(folder, "template", "rides", CHART, "--no-hooks", values=values)
     assert done.returncode == 0, done.stderr
     return {each["kind"]: each for each in yaml.safe_load_all(done.stdout) if each}
 

@@ -3,7 +3,7 @@
 {{ .Release.Name }}{{ if not (contains "quorate" .Release.Name) }}-quorate{{ end }}
 {{- end }}
 
-{{/* Takes the root and a component: node, gateway or create. So do the next two. */}}
+{{/* Takes the root and a component: node, gateway, create or guard. So do the next two. */}}
 {{- define "quorate.serviceHost" -}}
 {{- $ := first . -}}
 {{ include "quorate.name" $ }}-{{ last . }}.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}

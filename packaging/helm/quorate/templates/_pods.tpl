@@ -1,4 +1,4 @@
-{{/* What the pods of nodes, gateways and the job have in common. */}}
+{{/* What the pods of nodes, gateways and jobs have in common. */}}
 
 {{/* Takes the root, and .Values.nodes or .Values.gateways. */}}
 {{- define "quorate.pod" -}}
@@ -112,20 +112,20 @@ livenessProbe:
 {{- end }}
 {{- end }}
 
-{{/* Takes the root, a component, and what to do with a pod that would make the zones uneven. */}}
+{{/*
+Takes the root and a component. The spread is only a wish. A volume ties its pod to one zone, so a strict rule
+would keep that pod from restarting whenever the zones are uneven.
+*/}}
 {{- define "quorate.spread" -}}
 {{- $topology := (first .).Values.topology }}
-{{- $rules := dict "kubernetes.io/hostname" "ScheduleAnyway" }}
-{{- if ne $topology.from "nowhere" }}
-{{- with $topology.rackLabel }}{{ $_ := set $rules . "ScheduleAnyway" }}{{ end }}
-{{- $_ := set $rules ($topology.zoneLabel | default $topology.rackLabel) (last .) }}
-{{- end }}
-{{- range $label, $otherwise := $rules }}
-- topologyKey: {{ $label }}
+{{- $labels := list "kubernetes.io/hostname" }}
+{{- if ne $topology.from "nowhere" }}{{ $labels = concat $labels (list $topology.rackLabel $topology.zoneLabel) }}{{ end }}
+{{- range compact $labels | uniq }}
+- topologyKey: {{ . }}
   maxSkew: 1
-  whenUnsatisfiable: {{ $otherwise }}
+  whenUnsatisfiable: ScheduleAnyway
   labelSelector:
-    matchLabels: {{- include "quorate.selector" (initial $) | nindent 6 }}
+    matchLabels: {{- include "quorate.selector" $ | nindent 6 }}
 {{- end }}
 {{- end }}
 
@@ -138,4 +138,22 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- include "quorate.selector" . | nindent 6 }}
+{{- end }}
+
+{{/* Takes the root and a component. It gives a job's template, up to the command of its container. */}}
+{{- define "quorate.toolPod" -}}
+{{- $ := first . -}}
+metadata:
+  labels: {{- merge (include "quorate.selector" . | fromYaml) $.Values.nodes.labels | toYaml | nindent 4 }}
+  annotations: {{ toJson $.Values.nodes.annotations }}
+spec: {{- include "quorate.pod" (list $ (omit $.Values.nodes "affinity")) | nindent 2 }}
+  restartPolicy: Never
+  volumes: {{- include "quorate.secretVolumes" (list $ "password") | nindent 4 }}
+  containers:
+    - name: {{ last . }} {{- include "quorate.container" $ | nindent 6 }}
+      env: {{- include "quorate.access" $ | nindent 8 }}
+      resources:
+        requests: {cpu: 10m, memory: 256Mi}
+        limits: {memory: 256Mi}
+      volumeMounts: {{- include "quorate.secretMounts" $ | nindent 8 }}
 {{- end }}

@@ -33,6 +33,10 @@
 {{- if ne (get .metadata.annotations "quorate/tls") (not (empty $.Values.tls.secret) | toString) }}
 {{- fail "an upgrade cannot turn TLS on or off, since such nodes cannot replicate with the others. Uninstall the release, which keeps its data, and install it again" }}
 {{- end }}
+{{- $disk := (first .spec.volumeClaimTemplates).spec.resources.requests.storage }}
+{{- if ne (include "quorate.mebibytes" $disk) (include "quorate.mebibytes" $.Values.nodes.disk) }}
+{{- fail (printf "Kubernetes does not let nodes.disk change from %s while the StatefulSet exists. Enlarge the claims, run `kubectl -n %s delete statefulset %s-node --cascade=orphan`, which leaves the pods running, and upgrade again" $disk $.Release.Namespace $name) }}
+{{- end }}
 {{- if and (lt $count (int .spec.replicas)) (ne $count (int $.Values.shrinkTo)) }}
 {{- fail (printf "this would remove the pods from %s-node-%d on, all at once. Drain them first, and then set shrinkTo=%d" $name $count $count) }}
 {{- end }}

@@ -10,14 +10,7 @@ metadata:
   namespace: {{ quote .Release.Namespace }}
   labels: {{- include "quorate.selector" $create | nindent 4 }}
 spec:
-  template:
-    metadata:
-      labels: {{- merge (include "quorate.selector" $create | fromYaml) .Values.nodes.labels | toYaml | nindent 8 }}
-      annotations: {{ toJson .Values.nodes.annotations }}
-    spec: {{- include "quorate.pod" (list . (omit .Values.nodes "affinity")) | nindent 6 }}
-      restartPolicy: Never
-      containers:
-        - name: create {{- include "quorate.container" . | nindent 10 }}
+  template: {{- include "quorate.toolPod" $create | nindent 4 }}
           command: [quorate, create]
           args:
             - --if-absent
@@ -27,9 +20,3 @@ spec:
             {{- range until (int (include "quorate.nodeCount" .)) }}
             - {{ $name }}-node-{{ . }}.{{ $service }}:7000
             {{- end }}
-          env: {{- include "quorate.access" . | nindent 12 }}
-          resources:
-            requests: {cpu: 10m, memory: 256Mi}
-            limits: {memory: 256Mi}
-          volumeMounts: {{- include "quorate.secretMounts" . | nindent 12 }}
-      volumes: {{- include "quorate.secretVolumes" (list . "password") | nindent 8 }}

@@ -37,7 +37,7 @@ spec:
     spec: {{- include "quorate.pod" (list . .Values.gateways) | nindent 6 }}
       # It covers the pause below and the longest doubt-time.
       terminationGracePeriodSeconds: 75
-      topologySpreadConstraints: {{- include "quorate.spread" (append $gateway "ScheduleAnyway") | trim | nindent 8 }}
+      topologySpreadConstraints: {{- include "quorate.spread" $gateway | trim | nindent 8 }}
       containers:
         - name: gateway {{- include "quorate.container" . | nindent 10 }}
           command: [quorate, gateway]

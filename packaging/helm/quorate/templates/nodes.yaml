@@ -62,7 +62,7 @@ spec:
     spec: {{- include "quorate.pod" (list . .Values.nodes) | nindent 6 }}
       serviceAccountName: {{ $name }}
       terminationGracePeriodSeconds: {{ int .Values.nodes.graceSeconds }}
-      topologySpreadConstraints: {{- include "quorate.spread" (append $node "DoNotSchedule") | trim | nindent 8 }}
+      topologySpreadConstraints: {{- include "quorate.spread" $node | trim | nindent 8 }}
       initContainers:
         - name: place {{- include "quorate.container" . | nindent 10 }}
           command:

@@ -1,0 +1,20 @@
+#!/bin/sh
+# Usage: guard.sh ADDRESS COUNT
+# Fails unless the cluster can do without every pod but the first COUNT.
+set -eu
+
+# The tool exits with 3 if the cluster has a problem, which the change may be meant to mend.
+status=$(quorate status "$1" --json) || [ $? = 3 ] || {
+  echo "The cluster cannot say which nodes it needs. To go on anyway, give helm --no-hooks." >&2
+  exit 1
+}
+needed=$(printf %s "$status" | jq -r --argjson count "$2" '
+  [.shards[].in_sync[]?] as $in_sync
+  | .nodes[]
+  | select((.address | capture("-node-(?<number>[0-9]+)[.]").number | tonumber) >= $count)
+  | select(IN(.id; $in_sync[]) or (.failed or (.draining and .shard == null and (.seat | not)) | not))
+  | .address')
+[ -z "$needed" ] || {
+  printf 'This change would remove nodes that have not been drained:\n%s\n' "$needed" >&2
+  exit 1
+}

@@ -1,0 +1,51 @@
+"""Names and chain files that other programs accept."""
+
+import shlex
+import socket
+import ssl
+import subprocess
+
+import pytest
+from harness import QUORATE, wait_until
+from harness.certificates import make_certificates
+
+
+@pytest.fixture
+def node(make_cluster, folder):
+    files, authority = make_certificates(folder, "DNS:node.test,IP:127.0.0.1"), folder / "root.pem"
+    cluster = make_cluster(1, 0, start=False, env={"QUORATE_TLS_CA_FILE": str(authority)}, tls="all", **files)
+    cluster.tls = ssl.create_default_context(cafile=authority)
+    cluster.start()
+    cluster.create(1, 0)
+    return cluster.primary()
+
+
+def test_an_absolute_name_matches_its_certificate(node, folder, with_mount):
+    (folder / "hosts").write_text("127.0.0.1 node.test. other.test.\n")
+
+    def status(name):
+        command = [*with_mount(f"--bind {folder}/hosts /etc/hosts"), QUORATE, "status", f"{name}:{node.port}"]
+        return subprocess.run([*command, f"--tls-ca-file={folder}/root.pem"], capture_output=True, text=True)
+
+    assert (done := status("node.test.")).returncode == 0, done.stderr
+    assert "hostname mismatch" in status("other.test.").stderr
+
+
+def test_a_renewed_chain_may_hold_an_expired_certificate_that_no_path_needs(node, folder):
+    def openssl(words):
+        return subprocess.run(["openssl", *shlex.split(words)], cwd=folder, check=True, capture_output=True)
+
+    openssl("req -x509 -newkey ed25519 -nodes -subj /CN=elder -keyout elder.key -out elder.pem")
+    openssl("x509 -in root.pem -CA elder.pem -CAkey elder.key -days -1 -out cross.pem")
+    same = "-key node.key -subj /CN=node -addext subjectAltName=IP:127.0.0.1"
+    renewed = openssl(f"req -x509 {same} -CA root.pem -CAkey root.key -set_serial 2").stdout
+    (folder / "next.pem").write_bytes(renewed + (folder / "cross.pem").read_bytes())
+    (folder / "next.pem").rename(folder / "node.pem")
+    trust = ssl.create_default_context(cafile=folder / "root.pem")
+
+    def served():
+        with trust.wrap_socket(socket.socket(), server_hostname="127.0.0.1") as link:
+            link.connect(("127.0.0.1", node.port))
+            return int(link.getpeercert()["serialNumber"], 16)
+
+    wait_until(lambda: served() == 2, "the renewed certificate")
