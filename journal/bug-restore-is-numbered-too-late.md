@@ -4,6 +4,6 @@
 
 **Cause.** A run took its numbers only after it had read the backup, which can take minutes.
 
-**Fix.** It takes them first. A shard that does not answer then is asked again at the check.
+**Fix.** It takes them first. A shard that did not answer then was at first asked again at the check, which [left a gap](bug-restore-begun-during-a-failover.md).
 
 **Tests.** `test_a_restore_that_is_held_up_by_its_files_yields_to_a_later_one`.

@@ -249,6 +249,32 @@ def test_a_restore_that_is_held_up_by_its_files_yields_to_a_later_one(make_clust
     assert cluster.call("GET", "hold") == "acknowledged"
 
 
+@pytest.mark.parametrize("change", ["restart", "resharding"])
+def test_a_restore_takes_no_new_number_once_it_has_read_its_files(make_cluster, folder, change):
+    cluster, backup = make_cluster(shards=3, replicas=0), folder / "backup"
+    seed, other, key = cluster.primary(0), cluster.primary(2), cluster.key(2)
+    cluster.run("backup", seed.address, backup)
+    slow = shutil.copytree(backup, folder / "slow") / "manifest.json"
+    slow.unlink()
+    os.mkfifo(slow)
+    options = ["--slots", str(key_slot(key)), "--replace", "--yes"]
+    if change == "restart":
+        other.kill()
+    restore = Process(folder / "restore.log")
+    restore.spawn([QUORATE, "restore", seed.address, str(slow.parent), *options])
+    with slow.open("w") as manifest:
+        if change == "restart":
+            other.start()
+        else:
+            cluster.run("reshard", seed.address, "--shards", 2, "--yes")
+        cluster.wait_healthy()
+        cluster.run("restore", seed.address, backup, *options)
+        assert cluster.call("SET", key, "acknowledged") == "OK"
+        manifest.write((backup / "manifest.json").read_text())
+    assert restore.wait_down() == 1 and "since the restore began" in restore.log()
+    assert cluster.call("GET", key) == "acknowledged"
+
+
 def test_a_restore_that_pauses_inside_a_value_does_not_stop_expiry(make_cluster):
     node = make_cluster(shards=1, replicas=0).primary()
     with node.connect() as restore:

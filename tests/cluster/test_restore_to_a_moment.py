@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import quorate, wait_until
+from harness.network import drop_packets, ports_of, private_network
 from moments import Following, History, next_moment, parsed, restore, shown, spans_in
 from test_clocks import Clocks
 
@@ -157,6 +158,36 @@ def test_a_stop_saves_the_last_changes_though_the_tools_clock_is_slow(make_clust
         "restore", cluster.address, backup.folder, "--until", "1h ago", env=machine.env, check=False
     )
     assert parsed(re.search(r"does not cover (\S+Z)", refused.stderr)[1]) >= asked - 3_600_000
+
+
+def test_a_stop_waits_for_a_stalled_stream_though_the_user_lacks_info(make_cluster, folder):
+    with private_network():
+        cluster = make_cluster(shards=1, replicas=0)
+        node, password = cluster.primary(), folder / "password"
+        password.write_text("secret")
+        cluster.run(
+            "user",
+            node.address,
+            "saver",
+            "--add-password-file",
+            password,
+            "--",
+            "on",
+            "~*",
+            "&*",
+            "+@all",
+            "-info",
+            "-time",
+        )
+        machine = SimpleNamespace(rack="tool", address=node.address)
+        Clocks(SimpleNamespace(nodes=[machine]), folder).set("tool", -60)
+        with Following(machine, folder / "backup", "--user", "saver", "--password-file", password) as backup:
+            backup.wait_saved()
+            drop_packets(*(f"tcp dport {port}" for port in ports_of(backup, node)))
+            assert cluster.call("SET", "last", 1) == "OK"
+            assert backup.terminate() == 0
+        cluster.run("restore", node.address, backup.folder, "--replace", "--yes")
+        assert cluster.call("GET", "last") == "1"
 
 
 def test_old_files_go_and_the_span_stays(make_cluster, folder):

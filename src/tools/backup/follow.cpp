@@ -4,9 +4,13 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 
+#include <future>
+#include <mutex>
+
 #include "client/fan_out.h"
 #include "client/retry.h"
 #include "os/clock.h"
+#include "os/entropy.h"
 #include "os/interrupt.h"
 #include "tools/backup/shards.h"
 #include "tools/backup/track.h"
@@ -85,19 +89,37 @@ class Follower {
     std::erase_if(shards, [&](const ShardSlots& shard) { return (shard.slots & options_.slots).empty(); });
     if (shards.empty()) return std::nullopt;
     std::vector<Millis> times(shards.size());
-    client::fan_out(shards.size(), [&](std::size_t index) {
-      constexpr std::string_view kField = "server_time_usec:";
-      client::Client primary(shards[index].primary, job_.access, kTimeToTellTime);
-      const std::string info = primary.demand({"INFO", "server"}).text;
-      times[index] = std::stoll(info.substr(info.find(kField) + kField.size())) / 1000;
-    });
+    client::fan_out(shards.size(), [&](std::size_t index) { times[index] = time_at(shards[index]); });
     return std::ranges::max(times);
-  } catch (const client::RefusedError& error) {
-    if (!resp::access_denied(error.reason)) return std::nullopt;
-    fmt::print(stderr, "The last changes are not saved if this machine's clock is slow: {}\n", error.what());
-    return wall_millis();
   } catch (const client::Error&) {
     return std::nullopt;
+  }
+
+  Millis time_at(const ShardSlots& shard) const try {
+    constexpr std::string_view kField = "server_time_usec:";
+    const std::string info =
+        client::Client(shard.primary, job_.access, kTimeToTellTime).demand({"INFO", "server"}).text;
+    return std::stoll(info.substr(info.find(kField) + kField.size())) / 1000;
+  } catch (const client::RefusedError& error) {
+    if (!resp::access_denied(error.reason)) throw;
+    return time_of_a_copy(shard);
+  }
+
+  // This needs only a backup's own rights. Each try takes another slot, since one may be huge.
+  Millis time_of_a_copy(const ShardSlots& shard) const {
+    const SlotRange range = (shard.slots & options_.slots).ranges().front();
+    const auto slot = static_cast<Slot>(range.first + os::entropy() % (range.last - range.first + 1));
+    std::promise<Millis> time;
+    std::future<Millis> told = time.get_future();
+    std::once_flag first;
+    const auto take = [&](const feed::Batch& batch) {
+      if (batch.cursor) std::call_once(first, [&] { time.set_value(batch.cursor->time); });
+    };
+    FeedClient copy({{shard.primary}, cluster_, kGatherChangesFor}, job_.access, {{SlotSet(slot, slot)}},
+                    {take, [](const feed::Loss&) {}, [](const std::string&) {}});
+    if (told.wait_for(kTimeToTellTime) != std::future_status::ready)
+      throw client::ConnectionError(shard.primary.text() + " has not sent a copy");
+    return told.get();
   }
 
   void claim_folder() {

@@ -53,7 +53,7 @@ std::vector<Claim> number_a_run(const BackupJob& job, const SlotSet& slots) {
       client::Client primary(shards[index].primary, job.access, 3s);
       numbers[index] = {run_in(primary.demand({"QUORATE", "IMPORT", "OPEN"})), shards[index].slots};
     } catch (const client::Error&) {
-      // The restore may not need this shard. If it does, its check asks again, and names the trouble.
+      // The restore may not need this shard. If it does, its check refuses to go on.
     }
   });
   return numbers;
@@ -98,16 +98,22 @@ Restore::Restore(BackupJob job, Selection selection, bool replace, const std::ve
   });
 }
 
-void Restore::check() {
+void Restore::check() const {
   const Json status = Session(job_.seed, job_.access).status();
   if (contents_.pattern() && status.at("protocol_level") < kThirdProtocolLevel)
     throw std::runtime_error(
         "--match needs protocol level 3, so nothing was changed. Upgrade every node first");
   client::fan_out(targets_.size(), [&](std::size_t index) {
-    Target& target = targets_[index];
+    const Target& target = targets_[index];
     check(target);
     const std::string run = Importer(*target.primary, job_.access).probe();
-    if (target.run.empty()) target.run = run;
+    // M2: a number that was taken only now would outrank a restore that began while the backup was read.
+    if (target.run.empty() && !run.empty()) {
+      throw std::runtime_error(fmt::format(
+          "the shard of {} has changed or come back since the restore began, so nothing was changed. Run the "
+          "command again",
+          target.primary->address().text()));
+    }
     if (!run.empty() || !contents_.pattern() || contents_.forced()) return;
     throw std::runtime_error(target.primary->address().text() +
                              " runs release 0.3.0, where a repeat under ONCE may report a write that --match "

@@ -34,7 +34,7 @@ class Restore {
   const std::vector<Target>& targets() const { return targets_; }
   // Throws unless the data fits, every target takes writes, no slots are moving, and no key is in the way
   // without `replace`.
-  void check();
+  void check() const;
   void run(BackupProgress& progress);
 
  private:
