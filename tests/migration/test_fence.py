@@ -98,6 +98,19 @@ def test_writes_that_a_pause_has_parked_are_refused(make_peers, make_cluster, fo
         assert client.read().code == "NOREPLICAS"
 
 
+@pytest.mark.parametrize("lag, number", [(7, "1000000"), (0, "2000000")])
+def test_the_fences_number_is_the_one_that_earlier_releases_undo(
+    make_peers, make_cluster, follow, lag, number
+):
+    (peer,), ours = make_peers(min_replicas_max_lag=lag), make_cluster(shards=1, replicas=0).nodes
+    before = sorted(peer.call("CONFIG", "GET", "*"))
+    for _ in range(2):
+        ready(follow, [peer], ours).finish()
+        assert peer.call("CONFIG", "GET", "min-replicas-to-write")[1] == number
+    quorate("unfence", peer.address)
+    assert sorted(peer.call("CONFIG", "GET", "*")) == before
+
+
 def test_the_fence_outlasts_a_restart_and_unfence_brings_back_the_settings(make_peers, make_cluster, follow):
     (peer,), cluster = make_peers(min_replicas_max_lag=0, min_replicas_to_write=2), make_cluster(shards=1)
     peer.kill()

@@ -1,9 +1,13 @@
 """A migration that was out of touch undoes nothing that a later one, or the target's clients, have done."""
 
+import contextlib
 import signal
+import socket
+import threading
 
 import pytest
-from harness import Error, wait_until
+from harness import QUORATE, Error, wait_until
+from harness.process import Process
 from migrations import both_ways, ready, sides
 
 
@@ -89,3 +93,64 @@ def test_a_cut_over_that_wakes_late_leaves_a_later_ones_fence(make_peers, make_c
         return "Send the clients" not in late.log() and source[0]
 
     assert isinstance(wait_until(pause_in_the_cut_over, timeout=300).call("INCR", "key"), Error)
+
+
+class SlowPath:
+    """A way to a server, on which each change of a setting waits until `passes` is set."""
+
+    def __init__(self, server):
+        self.held, self.passes, self.settled = threading.Event(), threading.Event(), threading.Event()
+        self.sockets = [socket.create_server((server.host, 0))]
+        self.address = f"{server.host}:{self.sockets[0].getsockname()[1]}"
+        threading.Thread(target=self.accept, args=[server], daemon=True).start()
+
+    def accept(self, server):
+        with contextlib.suppress(OSError):
+            while True:
+                ends = [self.sockets[0].accept()[0], socket.create_connection((server.host, server.port))]
+                self.sockets += ends
+                delayed = threading.Event()
+                for carry in self.carry_requests, self.carry_replies:
+                    threading.Thread(target=carry, args=[*ends, delayed], daemon=True).start()
+
+    def carry_requests(self, client, server, delayed):
+        with contextlib.suppress(OSError):
+            while data := client.recv(65536):
+                if b"CONFIG\r\n$3\r\nSET" in data:
+                    delayed.set()
+                    self.held.set()
+                    self.passes.wait()
+                server.sendall(data)
+
+    def carry_replies(self, client, server, delayed):
+        with contextlib.suppress(OSError):
+            while (data := server.recv(65536)) and not delayed.is_set():
+                client.sendall(data)
+        if delayed.is_set():  # The server has answered that request, or never will.
+            self.settled.set()
+
+    def close(self):
+        self.passes.set()
+        for each in self.sockets:
+            with contextlib.suppress(OSError), each:
+                each.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.parametrize("step", ["check", "lifting"])
+def test_a_request_that_arrives_late_lifts_no_later_fence(make_peers, make_cluster, follow, folder, step):
+    (peer,), ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    with contextlib.closing(SlowPath(peer)) as path, contextlib.ExitStack() as cleanup:
+        if step == "check":
+            assert peer.call("ACL", "SETUSER", "default", "-client") == "OK"
+            late = follow([path], ours)
+        else:
+            ready(follow, [peer], ours).finish()
+            late = Process(folder / "unfence.log")
+            late.spawn([QUORATE, "unfence", path.address])
+            cleanup.callback(late.kill)
+        assert path.held.wait(60), late.log()
+        late.pause()
+        ready(follow, [peer], ours, "--replace").finish()
+        path.passes.set()
+        assert path.settled.wait(60)
+        assert isinstance(peer.call("SET", "wallet", 250), Error)

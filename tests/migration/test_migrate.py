@@ -159,6 +159,7 @@ def test_changes_to_large_keys_are_replayed_and_not_copied(make_peers, make_clus
 def test_a_key_that_expires_on_the_target_while_the_source_keeps_it(make_peers, make_cluster, follow, inward):
     source, target = sides(inward, make_peers(), make_cluster(shards=1, replicas=0))
     Client(source).fill(large_keys(random.Random(1)))
+    elements = source[0].call("LRANGE", "{q}large", 0, -1)
     migration = follow(source, target)
     migration.wait_for("Ready for the cut-over")
 
@@ -167,12 +168,20 @@ def test_a_key_that_expires_on_the_target_while_the_source_keeps_it(make_peers, 
         source[0].call("SET", "mark", mark := str(time.time()))
         wait_until(lambda: peek(target[0], "GET", "mark") == mark, command)
 
-    for _ in range(3):  # Enough for its changes to be replayed.
-        carried("RPUSH", "{q}large", "early")
-    carried("PEXPIRE", "{q}large", 4000)
-    migration.pause()
-    source[0].call("RPUSH", "{q}large", "late")
-    assert source[0].call("PEXPIREAT", "{q}large", FAR) == 1 and source[0].call("LLEN", "{q}large") > 2000
+    def prolong_unseen():
+        for _ in range(3):  # Enough for its changes to be replayed.
+            carried("RPUSH", "{q}large", "early")
+        carried("PEXPIRE", "{q}large", 4000)
+        migration.pause()
+        source[0].call("RPUSHX", "{q}large", "late")
+        if source[0].call("PEXPIREAT", "{q}large", FAR) == 1:
+            return True
+        migration.resume()  # This test was too slow, and the key has expired at the source too.
+        carried("RPUSH", "{q}large", *elements)
+        return False
+
+    wait_until(prolong_unseen)
+    assert source[0].call("LLEN", "{q}large") > 2000
     wait_until(lambda: peek(target[0], "EXISTS", "{q}large") == 0, "its expiry")
     migration.resume()
     migration.finish()

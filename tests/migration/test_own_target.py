@@ -42,7 +42,7 @@ def test_other_clients_are_refused_until_the_cut_over(make_peers, make_cluster, 
         consumer.send(("BLPOP", "jobs", 0))
         wait_until(lambda: primary.info("clients")["blocked_clients"] == "1", "the consumer to wait")
         Client([peer]).fill([("SET", "wallet", 900), ("RPUSH", "jobs", "first")])
-        migration = ready(follow, [peer], [cluster.add_gateway()])
+        migration = ready(follow, [peer], [gateway])
         assert withheld(consumer.read())
     for server in (primary, gateway):
         assert [request for request in REQUESTS if not withheld(server.call(*request))] == []

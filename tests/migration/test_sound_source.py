@@ -44,6 +44,31 @@ def test_an_old_snapshot_at_another_address_is_no_failover(make_peers, make_clus
     assert migration.wait_down() == 1 and LOST in migration.log()
 
 
+def test_a_restarted_replica_with_an_unfinished_copy_is_no_failover(make_peers, make_cluster, follow):
+    (peer, heir), (node,) = (
+        make_peers(replicas=1, repl_backlog_size="16kb"),
+        make_cluster(shards=1, replicas=0).nodes,
+    )
+    migration = ready(follow, [peer], [node])
+    assert heir.call("SAVE") == "OK"
+    heir.kill()
+    for number in range(300):
+        assert peer.call("SET", number, os.urandom(5000)) == "OK"
+    wait_until(lambda: peek(node, "DBSIZE") == 300, "the late keys")
+    migration.wait_ready()
+    migration.pause()
+    assert peer.call("CONFIG", "SET", "rdb-key-save-delay", 300_000) == "OK"
+    heir.settings["replicaof"] = f"{peer.host} {peer.port}"
+    heir.start()
+    wait_until(lambda: heir.info("stats")["total_net_repl_input_bytes"] != "0", "the start of the copy")
+    peer.kill()
+    assert heir.call("REPLICAOF", "NO", "ONE") == "OK"
+    migration.resume()
+    wait_until(lambda: not migration.running or peek(node, "DBSIZE") < 300, "an outcome")
+    assert peek(node, "DBSIZE") == 300
+    assert migration.wait_down() == 1 and LOST in migration.log()
+
+
 def test_a_plain_copy_stops_when_its_source_restarts_empty(make_peers, make_cluster, folder):
     (peer,), (node,) = make_peers(), make_cluster(shards=1, replicas=0).nodes
     with peer.connect() as connection:

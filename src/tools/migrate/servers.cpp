@@ -1,5 +1,6 @@
 #include "tools/migrate/servers.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -106,6 +107,14 @@ Obstacles Servers::await_replicas() {
           fmt::format("the target's replica {} lacks writes that its primary has", address.text()));
   }
   return found;
+}
+
+void close_connections(client::Client& server, absl::FunctionRef<bool(const std::string&)> chosen) {
+  const std::string clients = server.demand({"CLIENT", "LIST"}).text;
+  for (const absl::string_view line : absl::StrSplit(clients, '\n', absl::SkipEmpty())) {
+    std::map<std::string, std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" ="));
+    if (chosen(fields["name"])) server.demand({"CLIENT", "KILL", "ID", fields["id"]});
+  }
 }
 
 Obstacles sentinel_obstacles(const Side& side, bool followed) {

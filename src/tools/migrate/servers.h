@@ -2,6 +2,8 @@
 // primaries for a while, and the old one does not know.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "tools/migrate/side.h"
 
 namespace quorate::migrate {
@@ -45,6 +47,9 @@ class Servers {
   const Side& side_;
   std::map<Address, Server> servers_;
 };
+
+// Closes the server's other connections that have such a name, so that no request on its way there can run.
+void close_connections(client::Client& server, absl::FunctionRef<bool(const std::string& name)> chosen);
 
 // Sentinel may have promoted a replica that the primary never named. Its word comes through the feed of a
 // side that is `followed`, and otherwise this listens for it.

@@ -2,6 +2,7 @@
 // only copy (M3).
 #pragma once
 
+#include "os/clock.h"
 #include "tools/migrate/side.h"
 
 namespace quorate::migrate {
@@ -28,7 +29,9 @@ class SourceHistory {
   std::uint64_t offset_ = 0;
   std::string parent_stream_;     // The one that it had before its promotion or restart.
   std::uint64_t parent_end_ = 0;  // The first offset of that stream which it lacks.
-  bool was_replica_ = false;      // Since this process started.
+  bool followed_parent_ = false;  // Since this process started.
+  Instant seen_at_ = os::now();
+  Instant started_after_{};
 };
 
 }  // namespace quorate::migrate

@@ -1,6 +1,5 @@
 #include "tools/migrate/write_audit.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "client/fan_out.h"
@@ -21,19 +20,13 @@ void WriteAudit::begin() {
   const std::lock_guard lock(mutex_);
   servers_.look();
   for (auto& [address, server] : servers_.all()) {
-    if (server.client) close_other_migrations(*server.client);
+    if (!server.client) continue;
+    close_connections(*server.client, [&](const std::string& name) {
+      return name.starts_with(kConnectionPrefix) && name != side_.connection_name();
+    });
   }
   servers_.await_replicas();  // Earlier writes must not reach a replica after its first count.
   audit();
-}
-
-void WriteAudit::close_other_migrations(client::Client& server) const {
-  const std::string clients = server.demand({"CLIENT", "LIST"}).text;
-  for (const absl::string_view line : absl::StrSplit(clients, '\n', absl::SkipEmpty())) {
-    std::map<std::string, std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" ="));
-    if (fields["name"].starts_with(kConnectionPrefix) && fields["name"] != side_.connection_name())
-      server.demand({"CLIENT", "KILL", "ID", fields["id"]});
-  }
 }
 
 WriteAudit::Verdict WriteAudit::inspect() {

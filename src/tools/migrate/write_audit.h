@@ -44,7 +44,6 @@ class WriteAudit {
     WriteCounts own;
   };
 
-  void close_other_migrations(client::Client& server) const;
   std::map<Address, Reading> read_servers();
   void audit();
   void judge(const Address& server, const Reading& now);

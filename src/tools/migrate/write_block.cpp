@@ -98,8 +98,8 @@ class RedisWriteBlock final : public WriteBlock {
 
   void check() override {
     on_each([&](const Address& address, client::Client& server) {
-      const Limits limits = read(server);
-      if (!locked([&] { return tried_.contains(address); })) replace(server, limits, limits);
+      read(server);
+      if (!locked([&] { return tried_.contains(address); })) require_right_to_set(server);
       locked([&] { return tried_.insert(address); });
     });
   }
@@ -114,6 +114,8 @@ class RedisWriteBlock final : public WriteBlock {
         return raised->second.own;
       });
       replace(server, found, own);
+      cut_off_earlier_runs(server);
+      if (read(server) != own) throw changed_meanwhile(server);
     });
   }
   void confirm() override {
@@ -161,29 +163,30 @@ class RedisWriteBlock final : public WriteBlock {
  private:
   static constexpr const char* kReplicas = "min-replicas-to-write";
   static constexpr const char* kLag = "min-replicas-max-lag";
+  static constexpr const char* kTitle = "proc-title-template";
+  static constexpr const char* kMark = " quorate-migration:";
+  static constexpr const char* kConnectionName = "quorate-fence";
 
-  static constexpr std::uint64_t kMarks = 1000;  // The setting has room for little more.
-
-  // A write block's number holds the earlier values, so that any later run can bring them back. It adds a
-  // multiple of kBlockingReplicas, which is even if the lag was 0, as turns the rule off. The multiple is
-  // otherwise random, so that a run can tell its own write block from another's.
+  // A write block's number holds the earlier values, so that any later run can bring them back. It adds
+  // kBlockingReplicas, and twice that if the lag was 0, as turns the rule off. The server's title gets a
+  // random mark, so that a run can tell its own write block from another's.
   struct Limits {
     bool blocked() const { return replicas >= kBlockingReplicas && lag != 0; }
     Limits with_new_block() const {
       const Limits plain = blocked() ? without_block() : *this;
-      const std::uint64_t taken = blocked() ? (replicas / kBlockingReplicas - 1) / 2 : 0;
-      const std::uint64_t mark = (taken + 1 + os::entropy() % (kMarks - 1)) % kMarks;
-      const std::uint64_t multiple = 2 * mark + (plain.lag != 0 ? 1 : 2);
-      return {plain.replicas % kBlockingReplicas + multiple * kBlockingReplicas,
-              plain.lag != 0 ? plain.lag : 10};
+      return {plain.replicas % kBlockingReplicas + (plain.lag != 0 ? 1 : 2) * kBlockingReplicas,
+              plain.lag != 0 ? plain.lag : 10,
+              fmt::format("{}{}{:016x}", plain_title(), kMark, os::entropy())};
     }
     Limits without_block() const {
-      return {replicas % kBlockingReplicas, replicas / kBlockingReplicas % 2 != 0 ? lag : 0};
+      return {replicas % kBlockingReplicas, replicas < 2 * kBlockingReplicas ? lag : 0, plain_title()};
     }
+    std::string plain_title() const { return title.substr(0, title.rfind(kMark)); }
     friend bool operator==(const Limits&, const Limits&) = default;
 
     std::uint64_t replicas;
     std::uint64_t lag;
+    std::string title;
   };
   struct Raised {
     Limits before;  // Which may be another run's write block.
@@ -191,18 +194,33 @@ class RedisWriteBlock final : public WriteBlock {
   };
 
   static Limits limits_in(const resp::Reply& pairs) {
-    const bool lag_first = pairs.elements.at(0).text == kLag;
-    return {number_in(pairs.elements.at(lag_first ? 3 : 1).text),
-            number_in(pairs.elements.at(lag_first ? 1 : 3).text)};
+    std::map<std::string, std::string> values;
+    for (std::size_t name = 0; name < pairs.elements.size(); name += 2)
+      values[pairs.elements[name].text] = pairs.elements.at(name + 1).text;
+    return {number_in(values[kReplicas]), number_in(values[kLag]), values[kTitle]};
   }
   static Limits read(client::Client& server) {
-    return limits_in(server.demand({"CONFIG", "GET", kReplicas, kLag}));
+    return limits_in(server.demand({"CONFIG", "GET", kReplicas, kLag, kTitle}));
+  }
+  // The value is invalid, so the request changes nothing, however late it arrives.
+  static void require_right_to_set(client::Client& server) {
+    const resp::Reply reply = server.call({"CONFIG", "SET", kReplicas, "none"});
+    if (!reply.text.starts_with("ERR CONFIG SET failed"))
+      throw client::RefusedError(server.address().text() + ": " + reply.text);
+  }
+  // M2: an earlier run may have read its own mark, and its request to lift the write block may be on its way.
+  // The rights that release 0.3.0 asked for do not allow this, and must still do for a cut-over.
+  static void cut_off_earlier_runs(client::Client& server) try {
+    close_connections(server, [](const std::string& name) { return name == kConnectionName; });
+  } catch (const client::RefusedError& error) {
+    fmt::print("Make sure that no earlier migration still runs, since none can be cut off: {}\n",
+               error.what());
   }
   // Returns what the server had just before. The two go in one packet, since a full server refuses MULTI.
-  static Limits exchange(client::Client& server, Limits limits) {
-    server.queue({"CONFIG", "GET", kReplicas, kLag});
-    server.queue(
-        {"CONFIG", "SET", kReplicas, std::to_string(limits.replicas), kLag, std::to_string(limits.lag)});
+  static Limits exchange(client::Client& server, const Limits& limits) {
+    server.queue({"CONFIG", "GET", kReplicas, kLag, kTitle});
+    server.queue({"CONFIG", "SET", kReplicas, std::to_string(limits.replicas), kLag,
+                  std::to_string(limits.lag), kTitle, limits.title});
     const std::array replies{server.receive(), server.receive()};
     for (const resp::Reply& reply : replies) {
       if (reply.is_error()) throw client::RefusedError(server.address().text() + ": " + reply.text);
@@ -210,11 +228,14 @@ class RedisWriteBlock final : public WriteBlock {
     return limits_in(replies[0]);
   }
   // No request changes a setting on a condition. So if another run has come between, its value is put back.
-  static void replace(client::Client& server, Limits expected, Limits wanted) {
+  static void replace(client::Client& server, const Limits& expected, const Limits& wanted) {
     const Limits replaced = exchange(server, wanted);
     if (replaced == expected || replaced == wanted) return;
     exchange(server, replaced);
-    throw client::RefusedError(
+    throw changed_meanwhile(server);
+  }
+  static client::RefusedError changed_meanwhile(const client::Client& server) {
+    return client::RefusedError(
         fmt::format("someone else has changed {} at {} meanwhile", kReplicas, server.address().text()));
   }
   static std::string save(client::Client& server) try {
@@ -223,7 +244,7 @@ class RedisWriteBlock final : public WriteBlock {
   } catch (const client::Error& error) {
     return error.what();
   }
-  static void put_back(client::Client& server, Limits found, Limits earlier) {
+  static void put_back(client::Client& server, const Limits& found, const Limits& earlier) {
     replace(server, found, earlier);
     if (const std::string trouble = save(server);
         !trouble.empty() && !info(server, "server")["config_file"].empty())
@@ -246,6 +267,7 @@ class RedisWriteBlock final : public WriteBlock {
     client::fan_out(all.size(), [&](std::size_t index) {
       auto& [address, server] = *all[index];
       try {
+        server.client->call({"CLIENT", "SETNAME", kConnectionName});
         work(address, *server.client);
       } catch (const client::Error& error) {
         server = {.trouble = error.what(), .expected = true};
