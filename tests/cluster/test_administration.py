@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 
 import pytest
 from harness import Error, quorate, wait_until
@@ -165,6 +166,38 @@ def test_reshard_shows_sizes_and_refuses_what_cannot_fit(make_cluster):
     cluster.primary(0).call("CONFIG", "SET", "maxmemory", "16mb")
     quorate("reshard", cluster.address, "--shards", 1, "--yes")
     assert cluster.call("SET", "key", "fits") == "OK"
+
+
+def test_a_slots_size_has_its_one_large_key_among_many_small_ones(make_cluster):
+    node, tags = make_cluster(shards=1, replicas=0).primary(), "abc"
+    with node.connect() as connection:
+        for tag in tags:
+            assert set(connection.pipeline(("SET", f"{{{tag}}}{n}", n) for n in range(4000))) == {"OK"}
+        for tag in [*tags, "alone"]:
+            assert connection.call("SET", f"{{{tag}}}large", "x" * 4_000_000) == "OK"
+    sizes = [size for _, _, size in json.loads(node.call("QUORATE", "SIZES"))["slots"]]
+    assert sizes == pytest.approx([sum(sizes) / 4] * 4, rel=0.1)
+
+
+def test_slots_wait_for_a_new_shard_to_have_as_many_copies_as_their_own(make_cluster):
+    cluster = make_cluster(shards=3, replicas=1, spares=2)
+    spares = [cluster.node(node["id"]) for node in cluster.status()["nodes"] if node["role"] == "spare"]
+    asked = cluster.primary()
+
+    def begin_beside_a_silent_spare():
+        spares[0].resume()
+        cluster.wait_healthy()
+        spares[0].pause()
+        return asked.admin("RESHARD", shards=4, confirm=True)
+
+    wait_until(begin_beside_a_silent_spare, "a start before the spare is FAIL")
+    spares[0].kill()
+    wait_until(lambda: "until a spare has joined" in str(asked.admin("STATUS")["problems"]), "the wait")
+    time.sleep(2)  # The rebalancer has had several turns.
+    assert asked.admin("STATUS")["reshard"]["slots_left"] == 4096
+    spares[0].start()
+    quorate("reshard", asked.address, "--shards", 4, "--yes")
+    cluster.wait_healthy()
 
 
 def test_the_reshard_verb_refuses_what_cannot_fit(make_cluster):

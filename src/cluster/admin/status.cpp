@@ -49,6 +49,7 @@ class Report {
     check_seats("zone", &NodeEntry::zone);
     check_seats("rack", &NodeEntry::rack);
     check_primary_zone();
+    check_new_shards();
     report["weak_spots"] = list_weak_spots();
     for (std::string& text : differing_settings(map_)) problem("settings", std::move(text));
     report["slots_served"] = slots_served_;
@@ -134,6 +135,18 @@ class Report {
     std::size_t left = 0;
     for (const Transfer& transfer : transfers_to(map_, map_.goal().shares)) left += transfer.slots.size();
     return {{"shards", map_.goal().shares.size()}, {"slots_left", left}};
+  }
+
+  void check_new_shards() {
+    if (!census_.spares.empty()) return;
+    std::set<ShardId> waiting;
+    for (const Transfer& transfer : transfers_to(map_, map_.goal().shares)) {
+      if (!awaits_spare(map_, census_, transfer) || !waiting.insert(transfer.to).second) continue;
+      problem("stalled",
+              fmt::format("shard {} gets no slots until a spare has joined it, since they would lose a copy",
+                          transfer.to.value),
+              transfer.to);
+    }
   }
 
   bool silent(const NodeId& node) const {

@@ -1,6 +1,8 @@
 #include "cluster/healing/resharding.h"
 
+#include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "cluster/state/dead_shards.h"
@@ -33,22 +35,31 @@ SlotSet slots_of(const Map& map, const Record& record) {
   return slots;
 }
 
+// A slot that outweighs an equal share of what is left gets a shard to itself. The heaviest comes first.
+std::vector<Slot> oversized_slots(std::span<const double> weights, std::size_t shards) {
+  std::vector<Slot> slots(kSlotCount);
+  std::iota(slots.begin(), slots.end(), 0);
+  std::ranges::stable_sort(slots, std::greater(), [&](Slot slot) { return weights[slot]; });
+  double left = std::reduce(weights.begin(), weights.end());
+  std::size_t count = 0;
+  while (count + 1 < shards && weights[slots[count]] > left / static_cast<double>(shards - count))
+    left -= weights[slots[count++]];
+  slots.resize(count);
+  return slots;
+}
+
 }  // namespace
 
 std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span<const double> weights) {
   struct Pile {
     ShardId shard;
-    double quota;
+    double quota = 0;  // None if it has an oversized slot.
     std::vector<Slot> slots;
     double weight = 0;
   };
   std::vector<Pile> piles;
   std::vector<bool> kept(kSlotCount);
-  const double mean = std::reduce(weights.begin(), weights.end()) / kSlotCount;
-  const auto add_pile = [&](ShardId shard) -> Pile& {
-    return piles.emplace_back(
-        Pile{shard, mean * static_cast<double>(equal_share(piles.size(), shards).size())});
-  };
+  const auto add_pile = [&](ShardId shard) { piles.push_back({shard}); };
   const auto full = [&](const Pile& pile, Slot slot) {
     return !pile.slots.empty() && pile.weight + weights[slot] / 2 > pile.quota;
   };
@@ -57,14 +68,10 @@ std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span
     pile.weight += weights[slot];
   };
 
-  // Each shard that stays keeps its lowest slots, up to its share.
+  std::vector<SlotSet> held;  // By each shard that stays.
   for (const Record& record : map.active_records() | std::views::take(shards)) {
-    Pile& pile = add_pile(record.shard());
-    slots_of(map, record).for_each([&](Slot slot) {
-      if (kept[slot] || full(pile, slot)) return;
-      kept[slot] = true;
-      put(pile, slot);
-    });
+    add_pile(record.shard());
+    held.push_back(slots_of(map, record));
   }
   std::uint16_t next = map.shard_limit();
   for (const Goal::Share& share : map.goal().shares) {
@@ -73,6 +80,35 @@ std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span
     next = std::max<std::uint16_t>(next, share.shard.value + 1);
   }
   while (piles.size() < shards) add_pile(ShardId(next++));
+
+  // An oversized slot stays where it is if it can.
+  double rest = std::reduce(weights.begin(), weights.end());
+  const std::vector<Slot> oversized = oversized_slots(weights, shards);
+  const auto keep = [&](Pile& pile, Slot slot) {
+    kept[slot] = true;
+    put(pile, slot);
+  };
+  for (const Slot slot : oversized) {
+    rest -= weights[slot];
+    for (std::size_t index = 0; index < held.size(); ++index) {
+      if (held[index].contains(slot) && piles[index].slots.empty()) keep(piles[index], slot);
+    }
+  }
+  const auto is_empty = [](const Pile& pile) { return pile.slots.empty(); };
+  for (const Slot slot : oversized) {
+    if (!kept[slot]) keep(*std::find_if(piles.rbegin(), piles.rend(), is_empty), slot);
+  }
+  std::size_t sharers = 0;
+  for (Pile& pile : piles | std::views::filter(is_empty))
+    pile.quota =
+        rest / kSlotCount * static_cast<double>(equal_share(sharers++, shards - oversized.size()).size());
+
+  // Each shard that stays keeps its lowest slots, up to its share.
+  for (std::size_t index = 0; index < held.size(); ++index) {
+    held[index].for_each([&](Slot slot) {
+      if (!kept[slot] && !full(piles[index], slot)) keep(piles[index], slot);
+    });
+  }
 
   // The rest go in runs, so that ranges stay long. What rounding leaves over goes to the lightest, slot by
   // slot.
@@ -118,6 +154,13 @@ bool goal_reached(const Map& map) {
                              [&](const Goal::Share& share) { return map.record(share.shard) != nullptr; });
 }
 
+bool awaits_spare(const Map& map, const Census& census, const Transfer& transfer) {
+  const auto target = census.shards.find(transfer.to);
+  return target != census.shards.end() && target->second.record && target->second.record->has_no_slots() &&
+         target->second.holders.size() <
+             std::min<std::size_t>(census.shards.at(transfer.from).in_sync, map.copies());
+}
+
 bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
                      std::vector<Directive>& directives) {
   const Goal& goal = map.goal();
@@ -154,7 +197,9 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
     return shard->second.in_sync >= std::max<std::size_t>(needed, map.min_copies());
   };
   for (const Transfer& transfer : transfers_to(map, goal.shares)) {
-    if (busy.size() >= 2 * kMovesAtOnce || !ready(transfer.from) || !ready(transfer.to)) continue;
+    if (busy.size() >= 2 * kMovesAtOnce || !ready(transfer.from) || !ready(transfer.to) ||
+        awaits_spare(map, census, transfer))
+      continue;
     const Record& source = *map.record(transfer.from);
     directives.push_back({source.primary().node,
                           BeginMove{source.epoch, transfer.to, first_slots(transfer.slots, kSlotsPerMove)}});

@@ -26,6 +26,9 @@ std::vector<Transfer> transfers_to(const Map& map, const std::vector<Goal::Share
 
 bool goal_reached(const Map& map);
 
+// Whether the target is a new shard that has fewer nodes than those slots have copies now.
+bool awaits_spare(const Map& map, const Census& census, const Transfer& transfer);
+
 // Adds the next steps towards the map's goal. Returns false if it has been reached.
 bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
                      std::vector<Directive>& directives);

@@ -32,11 +32,8 @@ class Survey {
   }
 
   std::optional<Instant> operator()(resp::Writer& reply, Instant) {
-    for (const Instant pause_at = os::now() + kStep; next_ < kSlotCount; ++next_) {
-      if (data_.count(next_) == 0) continue;
-      if (os::now() > pause_at) return pause_at;
-      slots_.push_back({next_, data_.count(next_), keyspace::estimate_slot_bytes(data_, next_)});
-      estimated_ += slots_.back().bytes;
+    for (const Instant pause_at = os::now() + kStep; next_.slot < kSlotCount; measure_some()) {
+      if (data_.count(next_.slot) != 0 && os::now() > pause_at) return pause_at;
     }
     if (!disk_->measured) return kNever;
     reply.bulk(answer().dump());
@@ -53,6 +50,25 @@ class Survey {
     std::uint64_t keys;
     std::uint64_t bytes;
   };
+
+  // Every key counts, since a sample may miss the one that holds most of its slot's data.
+  void measure_some() {
+    constexpr std::uint64_t kKeysAtOnce = 256;
+    const keyspace::Keyspace::Visit add = [this](const keyspace::Item& item) {
+      ++next_.keys;
+      next_.bytes += keyspace::estimate_bytes(item);
+    };
+    const std::uint64_t enough = next_.keys + kKeysAtOnce;
+    do {
+      cursor_ = data_.count(next_.slot) == 0 ? 0 : data_.scan_slot(next_.slot, cursor_, add);
+    } while (cursor_ != 0 && next_.keys < enough);
+    if (cursor_ != 0) return;
+    if (const std::size_t keys = data_.count(next_.slot); keys != 0) {
+      slots_.push_back({next_.slot, keys, next_.bytes});
+      estimated_ += next_.bytes;
+    }
+    next_ = {static_cast<Slot>(next_.slot + 1), 0, 0};
+  }
 
   // The estimates are scaled to add up to the memory in use, unless some of that is about to be freed.
   nlohmann::json answer() const {
@@ -73,7 +89,8 @@ class Survey {
   const Settings& settings_;
   std::int64_t room_besides_free_;
   std::shared_ptr<Disk> disk_ = std::make_shared<Disk>();
-  Slot next_ = 0;
+  Size next_{};  // As far as it has been measured.
+  std::uint64_t cursor_ = 0;
   std::vector<Size> slots_;
   std::uint64_t estimated_ = 0;
 };

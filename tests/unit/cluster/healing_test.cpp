@@ -218,6 +218,17 @@ TEST(Resharding, SharesAreEvenAndCoverEverySlotOnce) {
   }
 }
 
+TEST(Resharding, OversizedSlotsGetAShardEachAndTheOthersShareTheRest) {
+  const Fleet fleet(2, 2, {{0}, {1}}, 0);
+  std::vector<double> weights(kSlotCount, 1);
+  weights[9000] = 1e6;
+  weights[9500] = 1e4;
+  const auto shares = share_out(fleet.map, 5, weights);
+  EXPECT_EQ(shares[1].slots, SlotSet(9000, 9000));
+  EXPECT_EQ(shares[4].slots, SlotSet(9500, 9500));
+  for (const std::size_t other : {0, 2, 3}) EXPECT_NEAR(shares[other].slots.size(), kSlotCount / 3.0, 2);
+}
+
 TEST(Resharding, SharesFollowTheWeights) {
   const Fleet fleet(2, 2, {{0}, {1}}, 0);
   std::vector<double> weights(kSlotCount);
