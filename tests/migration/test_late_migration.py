@@ -35,9 +35,13 @@ def test_a_migration_that_wakes_late_leaves_a_live_redis_target_alone(
 
 @pytest.mark.parametrize("dies", [False, True], ids=["handed-over", "killed"])
 @pytest.mark.parametrize("stray", [("SET", "wallet", 150), ("UNLINK", "wallet")], ids=lambda stray: stray[0])
-def test_a_failover_of_the_target_hides_no_stray_write(make_peers, make_cluster, follow, dies, stray):
+@pytest.mark.parametrize("expiring", [False, True], ids=["permanent", "expiring"])
+def test_a_failover_of_the_target_hides_no_stray_write(
+    make_peers, make_cluster, follow, dies, stray, expiring
+):
     ours, (old, heir) = make_cluster(shards=1, replicas=0).nodes, make_peers(replicas=1)
     assert ours[0].call("SET", "wallet", 100) == "OK"
+    assert not expiring or ours[0].call("SET", "hold", 1, "EX", 59) == "OK"
     migration = ready(follow, ours, [old])
     migration.pause()
     with old.connect() as connection:

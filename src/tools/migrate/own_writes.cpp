@@ -4,25 +4,7 @@
 
 #include <numeric>
 
-#include "os/clock.h"
-
 namespace quorate::migrate {
-namespace {
-
-constexpr std::int64_t kClocksMayDifferMs = 60'000;
-
-// No later than the first deadline that the command gives. Those inside a payload count as past.
-std::optional<std::int64_t> deadline_in(const Command& command) {
-  const auto time_at = [&](std::size_t word) { return static_cast<std::int64_t>(number_in(command[word])); };
-  const std::string& name = command[0];
-  if (name == "RESTORE" && rdb::holds_expiring_fields(command[3])) return 0;
-  if (name == "PEXPIREAT" || name == "HPEXPIREAT" || (name == "RESTORE" && command[2] != "0"))
-    return time_at(2);
-  if (name == "SET" && command.size() > 3) return time_at(4);
-  return std::nullopt;
-}
-
-}  // namespace
 
 bool is_write(const Command& command) {
   const std::string& name = command[0];
@@ -55,7 +37,6 @@ void OwnWrites::note(const client::Routed& routed) {
   const bool nested = command[0] == "FUNCTION" || command[0] == "XGROUP";
   const std::string name = absl::AsciiStrToLower(nested ? command[0] + '|' + command[1] : command[0]);
   ++by_slot_.try_emplace(name, kSlotCount).first->second[routed.slot];
-  first_deadline_ = std::min(first_deadline_, deadline_in(command).value_or(INT64_MAX));
 }
 
 void OwnWrites::with_none_in_flight(absl::FunctionRef<void()> work) {
@@ -77,8 +58,6 @@ WriteCounts OwnWrites::count(const SlotSet& slots) const {
 
 bool OwnWrites::may_cause(const std::string& name) const {
   const std::lock_guard lock(mutex_);
-  if (name == "del" || name == "unlink" || name == "hdel")
-    return first_deadline_ < os::unix_micros() / 1000 + kClocksMayDifferMs;
   return (name == "xgroup|createconsumer" || name == "xgroup|setid" || name == "xack") &&
          by_slot_.contains("xclaim");
 }

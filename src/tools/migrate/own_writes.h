@@ -33,7 +33,6 @@ class OwnWrites {
   std::shared_mutex in_flight_;
   mutable std::mutex mutex_;
   std::map<std::string, std::vector<std::uint64_t>> by_slot_;
-  std::int64_t first_deadline_ = INT64_MAX;  // Of any key or field, in milliseconds.
 };
 
 }  // namespace quorate::migrate

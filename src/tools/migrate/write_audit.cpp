@@ -137,9 +137,16 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
   }
   if (names.empty()) return;
   unexplained_ = unexplained_ | *slots;
+  // A replica cannot tell its primary's expiries from a client's deletions, so neither can be ruled out.
+  const auto deletes = [](const std::string& name) {
+    return name == "del" || name == "unlink" || name == "hdel";
+  };
+  const bool may_be_expiry = !led_throughout && std::ranges::all_of(names, deletes);
   strays_.insert_or_assign(
-      server, fmt::format("another client has written to slots {:.80} of the target, at {}, with {:.200}",
-                          slots->text(), server.text(), fmt::to_string(fmt::join(names, " or "))));
+      server,
+      fmt::format("another client has written to slots {:.80} of the target, at {}, with {:.200}{}",
+                  slots->text(), server.text(), fmt::to_string(fmt::join(names, " or ")),
+                  may_be_expiry ? ", unless those were keys that expired just before its failover" : ""));
 }
 
 }  // namespace quorate::migrate
