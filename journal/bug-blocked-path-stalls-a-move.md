@@ -19,3 +19,7 @@ Where no replica can go round it, `quorate status` said that nothing was wrong. 
 
 A message by way of a third node was wrapped first and cut into datagrams afterwards, and the third node ignored the reassembled wrapper. So with scattered slots, a replica that its primary could reach only that way never saved a drop, and was evicted.
 The message is now cut first (`Moves.OneBadPathInTheTargetStopsNoRangeOfScatteredSlots`).
+
+## A target with no replica
+
+This is still open (`blocked_path_to_a_single_copy_stalls_reshard`). The target would have to dial the source, or a third node would have to carry the move's link. Both need new messages, and neither has been tried.
