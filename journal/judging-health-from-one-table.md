@@ -73,4 +73,4 @@ A lossy primary also blamed one replica, because the other link's losses were di
 - A rack that is cut off host by host still costs healthy copies: 29 in nine seeds, against 35.
 - With tiny buffers, six of the eleven open plans still fail under some timings. In the two that were traced, the sick node was out in 2.4 s, and the queue of writes took too long to drain.
 - A starved primary whose bus thread is prompt stays at a peak.
-- A copy that was drained or lent still serves probation. [A patch](prototypes/no-probation-after-leaving.patch) ends that, but with it a story no longer caught its broken rule, and the run first differed at a loan. Probation may be what keeps a lent copy from being admitted again before it has left.
+- A copy that was drained or lent still serves probation. [A patch](prototypes/no-probation-after-leaving.patch) ends that, but with it a story no longer caught its broken rule, and the run first differed at a loan. Probation may be what keeps a lent copy from being admitted again before it has left. A node that restarts [no longer does](bug-planned-stops-lengthen-probation.md).

@@ -36,6 +36,11 @@ void Probation::observe(const NodeId& node, bool kept_pace, Instant now) {
   term.left = std::min(kept_pace ? term.left - passed : term.left + kLatenessWeight * passed, term.length);
 }
 
+void Probation::meet(const NodeId& node, CopyId copy) {
+  const auto found = terms_.find(node);
+  if (found != terms_.end() && found->second.excused && found->second.excused != copy) terms_.erase(found);
+}
+
 bool Probation::bars(const NodeId& node) const {
   const auto found = terms_.find(node);
   return found != terms_.end() && found->second.left > Duration::zero();

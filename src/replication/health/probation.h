@@ -18,6 +18,10 @@ class Probation {
   void observe(const NodeId& node, bool kept_pace, Instant now);
   // The node is known to be sick, so its term is no brief one.
   void start_over(const NodeId& node, Instant now);
+  // Nothing showed that this copy was slow when its term began. It may have been about to stop.
+  void excuse(const NodeId& node, CopyId copy) { terms_.at(node).excused = copy; }
+  // An excused copy's term is not held against the node's next copy.
+  void meet(const NodeId& node, CopyId copy);
 
   bool knows(const NodeId& node) const { return terms_.contains(node); }
   bool bars(const NodeId& node) const;
@@ -27,6 +31,7 @@ class Probation {
     Duration length{};
     Duration left{};
     Instant observed_at;
+    CopyId excused{};
   };
 
   const Timing& timing_;

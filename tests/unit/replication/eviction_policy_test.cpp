@@ -54,6 +54,24 @@ TEST_F(EvictionPolicyTest, PutsALateOneOnProbationThoughItsLinkWasGivenUpFirst) 
   EXPECT_FALSE(policy.may_admit(kB, now));
 }
 
+TEST_F(EvictionPolicyTest, HoldsAPlannedStopAgainstNoLaterCopy) {
+  policy.left(kB.copy, now);
+  EXPECT_FALSE(policy.may_admit(kB, now));
+  const Member restarted{CopyId(4), kB.node};
+  policy.linked(restarted, now);
+  EXPECT_TRUE(policy.may_admit(restarted, now));
+}
+
+TEST_F(EvictionPolicyTest, KeepsALateOneOnProbationThroughARestart) {
+  policy.acknowledged(kA.copy, {Round(1)}, {}, now);
+  now += timing.evict_after;
+  ASSERT_EQ(policy.judge(now).evictions.at(0).copy, kB.copy);
+  policy.left(kB.copy, now);
+  const Member restarted{CopyId(4), kB.node};
+  policy.linked(restarted, now);
+  EXPECT_FALSE(policy.may_admit(restarted, now));
+}
+
 TEST_F(EvictionPolicyTest, GivesOneThatHungUpTimeToCallAgain) {
   policy.unlinked(kB.copy, true, now);
   EXPECT_TRUE(policy.judge(now).evictions.empty());
