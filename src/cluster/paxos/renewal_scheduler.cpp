@@ -6,6 +6,7 @@ namespace quorate::cluster {
 namespace {
 
 constexpr std::size_t kStaggeredRanks = 4;
+constexpr Duration kNeedRecursWithin = 10s;
 
 }  // namespace
 
@@ -22,7 +23,7 @@ bool RenewalScheduler::waits_for_ballots() {
   const Instant now = timers_.now();
   const bool elections = elections_pending();
   if (!std::exchange(elections_seen_, elections) && elections) elections_since_ = now;
-  const Duration wait = timing_.wait_for_elections + store_.election_time();
+  const Duration wait = timing_.wait_for_elections + std::max(store_.election_time(), slowest_election_);
   const Instant since = std::clamp(elections_since_, needed_since_, needed_since_ + wait);
   // By then their news has come. A driver without it would be sent every new record by every voter.
   const Instant ballots_over = store_.last_ballot() + timing_.lull(map_.seats()) * 5 / 4;
@@ -66,8 +67,14 @@ std::optional<std::vector<Seat>> RenewalScheduler::look() {
   const bool sealed = store_.table().sealed();
   const bool current = wanted == map_.roll().seats && map_.common_level() == map_.roll().level;
   if (!sealed && (current || map_.cluster_stopping())) {
-    needed_since_ = ripe_since_ = kNever;
+    current_since_ = std::min(current_since_, now);
     return std::nullopt;
+  }
+  // A voter that refutes each FAIL would start the wait again and again. Any other new need gets all of it.
+  if (const Instant ended = std::exchange(current_since_, kNever); ended != kNever) {
+    const bool recurs = std::exchange(last_wanted_, wanted) == wanted && now < ended + kNeedRecursWithin;
+    recurrences_ = recurs ? recurrences_ + 1 : 0;
+    if (recurrences_ < 2) forget_need();
   }
   needed_since_ = std::min(needed_since_, now);
   if (!sealed && waits_for_ballots()) {

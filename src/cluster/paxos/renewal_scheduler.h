@@ -24,7 +24,13 @@ class RenewalScheduler {
   // Lets `time` pass, and then the turns of the earlier ranks.
   void give_way(Duration time);
   bool waits_for_ballots();  // Shards have some to hold, and the renewal has not yet waited too long.
-  void roll_renewed() { needed_since_ = ripe_since_ = kNever; }
+  bool waits_for_elections() { return waits_for_ballots() && elections_seen_; }
+  // An election goes at the pace of the voters that it needs, however quick this node's own disk is.
+  void allow_for(Duration election_time) { slowest_election_ = std::max(slowest_election_, election_time); }
+  void forget_need() {
+    needed_since_ = ripe_since_ = kNever;
+    slowest_election_ = {};
+  }
 
  private:
   bool elections_pending() const;
@@ -45,6 +51,10 @@ class RenewalScheduler {
   Instant ripe_since_ = kNever;  // Needed, and with no election left to wait for.
   bool elections_seen_ = false;  // At the last look.
   Instant elections_since_{};
+  Duration slowest_election_{};
+  Instant current_since_ = kNever;  // The roll has had the wanted seats.
+  std::vector<Seat> last_wanted_;   // When a need last began.
+  unsigned recurrences_ = 0;
 };
 
 }  // namespace quorate::cluster

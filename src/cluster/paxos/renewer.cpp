@@ -51,8 +51,10 @@ bool Renewer::awaits_silent_seats() {
   if (!tally_.majority() || store_.table().sealed()) return false;
   const bool silent = std::ranges::any_of(silent_seats(map_, tally_, false), staying);
   if (silent && !timers_.reached_or_wake(step_began_ + timing_.probe_window)) return true;
-  if (!silent && learner_.last_trouble() <= step_began_) return false;
-  if (!scheduler_.waits_for_ballots() && wanted_seats(map_) == wanted_) return false;
+  const bool undisturbed = !silent && learner_.last_trouble() <= step_began_;
+  if (undisturbed ? !scheduler_.waits_for_elections()
+                  : !scheduler_.waits_for_ballots() && wanted_seats(map_) == wanted_)
+    return false;
   QUORATE_PROBE("renewal_put_off");
   give_way({});
   return true;
@@ -62,6 +64,7 @@ void Renewer::on(const Sender& from, const PreVoteReply& present) {
   witnesses_.on(from, present);
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
   count(from, present);
+  scheduler_.allow_for(present.election_ms * 1ms);
   if (std::ranges::binary_search(wanted_, Seat{from.node, from.run})) present_.insert(from.node);
   ballot_.ballot_number = std::max(ballot_.ballot_number, present.seal.ballot_number);
 }
@@ -221,7 +224,7 @@ void Renewer::turn() {
   const std::uint64_t roll = map_.roll().number;
   if (std::exchange(roll_, roll) != roll) {
     step_ = Step::kIdle;
-    scheduler_.roll_renewed();
+    scheduler_.forget_need();
   }
   const RenewalBallot seal = store_.table().seal;
   if (std::exchange(seal_seen_, seal) != seal && seal.driver != map_.run) give_way(timing_.renewal_stagger);
