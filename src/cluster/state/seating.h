@@ -8,8 +8,8 @@
 namespace quorate::cluster {
 
 // Every shard's primary; a stand-in for each that cannot sit; at least three where there are nodes for them;
-// and as many more as it takes for a majority to outlive any one zone or rack. Sorted, and stable: the roll's
-// own seats win ties.
+// and as many more as it takes for a majority to outlive any one host or rack, or a zone and one more voter.
+// Sorted, and stable: the roll's own seats win ties.
 std::vector<Seat> wanted_seats(const Map& map);
 
 // A tenth of the seats, or the most on one host, and at least one (S13).
