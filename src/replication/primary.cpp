@@ -370,7 +370,7 @@ void Primary::lose_exports() {
 
 void Primary::stalled(Instant now, Duration length) {
   QUORATE_PROBE("primary_stalled");
-  rounds_.stalled(now);
+  rounds_.stalled(now, length);
   // If one huge command was the cause, each follower is about to spend as long on it, or longer on its
   // effects.
   const std::uint64_t unconfirmed = context_.copy.end() - context_.copy.stream().commit;

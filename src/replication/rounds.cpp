@@ -164,8 +164,16 @@ void Rounds::advance_commit(Offset synced, Instant now) {
     committed_at_ = now;
     committed_time_ = oldest.time;
     context_.copy.commit(oldest.end);
-    if (oldest.at >= stalled_at_) writable_until_ = readable_until_;
+    if (oldest.at < stalled_at_) continue;
+    writable_until_ = readable_until_;
+    recovering_ = false;
   }
+}
+
+// A starved loop stalls during every round. If each stall called for a further round, no command would ever
+// run.
+void Rounds::stalled(Instant now, Duration length) {
+  if (!std::exchange(recovering_, true) || length >= context_.timing().timely) stalled_at_ = now;
 }
 
 bool Rounds::awaits_only_log(Offset followers_synced) const {

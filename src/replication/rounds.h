@@ -63,7 +63,7 @@ class Rounds {
   bool drained() const { return !wanted_ && last_wanted_ <= committed_; }
   // A round that was sent since the loop last stalled was lately confirmed, or for a write committed.
   bool fresh(bool write, Instant now) const { return now < (write ? writable_until_ : readable_until_); }
-  void stalled(Instant now) { stalled_at_ = now; }
+  void stalled(Instant now, Duration length);
   // Since when the oldest round has waited for this copy's own log with no progress.
   Instant waiting_for_log_since(Instant now);
 
@@ -121,6 +121,7 @@ class Rounds {
   LogMark log_reached_;
   Instant log_moved_at_{};
   Instant stalled_at_;
+  bool recovering_ = false;  // No round that was sent since then has been committed.
   Instant readable_until_{};
   Instant writable_until_{};
 };

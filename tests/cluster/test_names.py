@@ -85,6 +85,24 @@ def test_a_node_whose_name_lags_is_a_sound_copy_but_is_not_ready_and_does_not_le
     cluster.wait_healthy()
 
 
+def test_status_names_the_replicas_that_no_peer_can_dial(make_pods):
+    pods = make_pods(3)
+    cluster = pods.cluster
+    primary, replicas = cluster.primary(0), cluster.replicas(0)
+    for node in replicas:
+        pods.move(node, publish=False)
+        wait_until(lambda node=node: node in cluster.copies(0), "it to be in sync")
+
+    def unreached():
+        return {each["node"] for each in primary.admin("STATUS")["problems"] if each["kind"] == "unreached"}
+
+    ids = {node.admin("NODE")["id"] for node in replicas}
+    wait_until(lambda: unreached() == ids, "status to name both", timeout=60)
+    for node in replicas:
+        pods.publish(node)
+    wait_until(lambda: not unreached(), "status to name neither", timeout=60)
+
+
 def test_a_tool_goes_on_to_a_names_other_addresses(make_pods):
     pods = make_pods(1)
     node = pods.cluster.nodes[2]

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/testing.h"
 #include "cluster/state/seating.h"
 
@@ -10,6 +12,7 @@ namespace {
 
 // A sample stands for a larger roll, or the start of a whole cluster would cost nodes times seats in packets.
 constexpr std::size_t kVotersAsked = 7;
+constexpr Duration kTimeToBeReached = 10s;  // A peer that has merely died is FAIL well before then.
 
 }  // namespace
 
@@ -74,6 +77,7 @@ void Readiness::turn() {
   if (arrived_) return;
   greet_voters();
   if (const std::optional<ShardId> shard = assignment_.wanted_shard()) held_.insert(*shard);
+  const Instant unreached_at = std::exchange(unreached_at_, kNever);
   if (!own_obstacle().empty()) return;
   if (revision_.advance(map_, timers_, timing_.survey_pace(map_.nodes().size()))) {
     reviewed_ = map_.revision();
@@ -83,6 +87,16 @@ void Readiness::turn() {
   if (!whole_) return;
   peers_.turn();
   arrived_ = reviewed_ == map_.revision() && (peers_.awaited().empty() || QUORATE_BROKEN("U1_reached"));
+  if (!arrived_)
+    unreached_at_ = std::min(unreached_at, timers_.now() + kTimeToBeReached + 2 * timing_.given.node_timeout);
+}
+
+std::optional<Vitals::Problem> Readiness::problem() const {
+  if (!timers_.reached(unreached_at_) || peers_.awaited().empty()) return std::nullopt;
+  const std::string text = fmt::format(
+      "is not reached by its peers, so a failover to it may fail. Check the path and any name for {}",
+      map_.self().address.bus().text());
+  return Vitals::Problem{"unreached", text.substr(0, Vitals::kMaxText)};
 }
 
 std::string Readiness::obstacle() const {

@@ -4,6 +4,7 @@
 // no renewal, and its peers reach it. A run arrives once, so another node's death cannot undo that.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -29,6 +30,8 @@ class Readiness {
   void turn();
 
   std::string obstacle() const;  // Empty if the node is ready.
+  // A node that dials out can be in sync though no peer can dial it, and it could then lead no shard.
+  std::optional<Vitals::Problem> problem() const;
   // Its name does not lead several of its peers here yet, so clients would not find it either.
   bool name_lags() const {
     return !arrived_ && map_.self().address.bus_has_name() && peers_.awaited().size() > 1;
@@ -54,6 +57,7 @@ class Readiness {
   std::uint64_t reviewed_ = 0;  // The map's revision for which `whole_` holds.
   bool whole_ = false;          // There was no shortage.
   bool arrived_ = false;
+  Instant unreached_at_ = kNever;  // If it has still not arrived by then.
 };
 
 }  // namespace quorate::cluster

@@ -27,8 +27,12 @@ std::string bucket_sums(const Map& map, std::size_t buckets, unsigned shift) {
 }  // namespace
 
 Probe make_probe(const LocalMap& map, bool answer, bool hears_you) {
-  return {answer, hears_you, static_cast<std::uint32_t>(map.digest()),
-          map.home ? map.epoch(*map.home) : Epoch()};
+  return {answer,
+          hears_you,
+          static_cast<std::uint32_t>(map.digest()),
+          map.home ? map.epoch(*map.home) : Epoch(),
+          0,
+          map.is_starved(map.self())};
 }
 
 bool Gossip::isolated() const {

@@ -45,6 +45,7 @@ struct Census {
   std::map<ShardId, Shard> shards;
   Group spares;
   std::set<std::string_view> sick_hosts;  // For the planner to fill in. No primary is moved to one.
+  std::set<NodeId> unsteady;              // Likewise.
 };
 
 }  // namespace quorate::cluster

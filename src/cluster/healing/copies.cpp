@@ -45,8 +45,14 @@ CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stal
   const auto may_be_lost = [&](const NodeEntry* node) {
     return group.size() < map_.min_copies() && failed[node->rack] > 1;
   };
+  // One stalled node casts doubt on its host, but not on its zone, which the shard may need.
+  const auto keeps_the_zone = [&](const NodeEntry* node) {
+    return stalled.size() == 1 && group.size() >= map_.min_copies() && !node->zone.empty() &&
+           node->zone == stalled.front()->zone && node->host != stalled.front()->host &&
+           census_.spread.clash(*node, group) == 0;
+  };
   const NodeEntry* best = std::ranges::min(census_.spares, {}, [&](const NodeEntry* node) {
-    return std::tuple(zone && node->zone != *zone, node->stalled, may_be_lost(node),
+    return std::tuple(zone && node->zone != *zone, node->stalled, may_be_lost(node), !keeps_the_zone(node),
                       census_.spread.clash(*node, stalled), census_.spread.clash(*node, group),
                       -in_rack[node->rack]);
   });

@@ -117,7 +117,8 @@ std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
     balance.add_shard(*primary, fit, shard.in_sync >= map.copies());
     for (const NodeEntry* candidate :
          shard.at_rest() && !shard.appointed ? live_candidates(map, *shard.record) : Group()) {
-      if (is_fit(candidate) && candidate->can_vote && !census.sick_hosts.contains(candidate->host))
+      if (is_fit(candidate) && candidate->can_vote && !census.sick_hosts.contains(candidate->host) &&
+          !census.unsteady.contains(candidate->id))
         possible.push_back({primary, candidate, shard.record->tenure, !is_fit(primary)});
     }
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cluster/gossip/gossip.h"
 #include "cluster/healing/copies.h"
 #include "cluster/healing/primaries.h"
 #include "cluster/healing/resharding.h"
@@ -75,6 +76,22 @@ void Rebalancer::note_sick_hosts(Census& census) {
   }
 }
 
+// A node that keeps failing holds up no rebalancing, and so it must be given no part in any. Nor is a starved
+// one, which is asked now and then whether it has recovered.
+void Rebalancer::note_unsteady_nodes(Census& census) {
+  const bool ask = timers_.reached(ask_starved_at_);
+  if (ask) ask_starved_at_ = timers_.now() + timing_.rebalance_after;
+  for (const NodeEntry& node : map_.nodes()) {
+    const bool starved = node.alive() && map_.is_starved(node);
+    if (starved && ask && node.id != map_.id) outbox_.send(node.id, make_probe(map_, false, false));
+    const Instant steady_from = starved ? ask_starved_at_ : learner_.steady_from(node.id);
+    if (timers_.reached(steady_from)) continue;
+    plan_at_ = std::min(plan_at_, steady_from);
+    census.unsteady.insert(node.id);
+    std::erase(census.spares, &node);
+  }
+}
+
 void Rebalancer::note_appointments(Census& census) {
   for (auto& [id, shard] : census.shards) {
     const Instant until = shard.record ? appointments_.stays_until(*shard.record) : Instant();
@@ -122,11 +139,12 @@ void Rebalancer::plan() {
   copies.restore(overdue_shards(census));
   const bool resharding = plan_resharding(map_, census, copies, directives);
 
-  const Instant calm_at = std::max(learner_.last_trouble() + timing_.rebalance_after, next_spread_);
+  const Instant calm_at = std::max(learner_.last_new_trouble() + timing_.rebalance_after, next_spread_);
   if (timers_.now() < calm_at) {
     plan_at_ = std::min(plan_at_, calm_at);
   } else if (directives.empty() && !resharding) {
     note_appointments(census);
+    note_unsteady_nodes(census);
     directives = plan_hand_overs(map_, census);
     for (const Directive& hand_over : directives)
       appointments_.directed(shard_of(Epoch(std::get<Succeed>(hand_over.message).tenure.value)));

@@ -36,6 +36,7 @@ class Rebalancer {
   void send(const std::vector<Directive>& directives);
   std::set<ShardId> overdue_shards(const Census& census);
   void note_sick_hosts(Census& census);
+  void note_unsteady_nodes(Census& census);
   void note_appointments(Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
 
@@ -48,6 +49,7 @@ class Rebalancer {
   Appointments appointments_{map_, timing_, timers_};
   PacedRevision revision_;
   Instant plan_at_ = kNever;
+  Instant ask_starved_at_{};
   Instant next_spread_{};
   std::map<ShardId, Instant> short_since_;
   std::map<std::string, Instant> sick_until_;  // By host.

@@ -189,6 +189,20 @@ void Examiner::convict(Tenure tenure, Sidelined why, Duration patience) {
   presses_.start(convicted_at_ + patience, timing_.ask_peer_again, timing_.ask_again);
 }
 
+// Echoes miss a primary whose bus thread still answers in time, and they need a third copy. A node's own
+// account needs neither.
+void Examiner::replace_starved_primary() {
+  const Record* record = map_.home_record();
+  const NodeEntry* primary = record && !record->retired() ? map_.node(record->primary().node) : nullptr;
+  if (!primary || !map_.is_starved(*primary) || primary->host == map_.self().host || !processor_.ample())
+    return;
+  const std::vector<const NodeEntry*> candidates = live_candidates(map_, *record);
+  if (candidates.empty() || candidates.front() != &map_.self() || !timers_.reached_or_wake(next_bid_)) return;
+  QUORATE_PROBE("primary_found_starved");
+  next_bid_ = timers_.now() + timing_.offer_every;
+  outbox_.send(map_.id, Succeed{record->tenure});
+}
+
 // A drain may never end, as when the link is capped below what waits to be sent.
 void Examiner::press_overdue_relief() {
   const Record* record = map_.home_record();
@@ -217,6 +231,7 @@ void Examiner::turn() {
   heed_own_losses();
   repeat_request();
   if (examination_ && !examine(*examination_)) examination_.reset();
+  replace_starved_primary();
   press_overdue_relief();
   // A peer that is never heard again sends no Heard.
   std::erase_if(quiet_, [&](const auto& quiet) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "cluster/detection/path_test.h"
+#include "cluster/detection/processor_share.h"
 #include "cluster/shard/follower_check.h"
 #include "cluster/shard/shard_controller.h"
 
@@ -16,14 +17,15 @@ namespace quorate::cluster {
 class Examiner {
  public:
   Examiner(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, HostBudget& budget,
-           const Truce& truce, const Learner& learner, PendingChanges& pending, ShardController& controller,
-           FollowerCheck& follower_check)
+           const Truce& truce, const ProcessorShare& processor, const Learner& learner,
+           PendingChanges& pending, ShardController& controller, FollowerCheck& follower_check)
       : map_(map),
         timing_(timing),
         timers_(timers),
         outbox_(outbox),
         budget_(budget),
         truce_(truce),
+        processor_(processor),
         learner_(learner),
         pending_(pending),
         controller_(controller),
@@ -60,6 +62,7 @@ class Examiner {
   void repeat_request();
   void begin(const Record& record);
   void convict(Tenure tenure, Sidelined why, Duration patience);
+  void replace_starved_primary();
   void press_overdue_relief();
   // Each is false once the examination is over.
   bool examine(Examination& examination);
@@ -71,6 +74,7 @@ class Examiner {
   Outbox& outbox_;
   HostBudget& budget_;
   const Truce& truce_;
+  const ProcessorShare& processor_;
   const Learner& learner_;
   PendingChanges& pending_;
   ShardController& controller_;
@@ -93,6 +97,7 @@ class Examiner {
   Tenure convicted_;
   Instant convicted_at_{};
   Backoff presses_;
+  Instant next_bid_{};  // For a starved primary's place.
 };
 
 }  // namespace quorate::cluster

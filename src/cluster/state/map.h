@@ -108,7 +108,12 @@ class Map {
   ProtocolLevel common_level() const;  // That, or a higher one that every node knows, failed ones too.
   bool holds(const Roll& roll) const;  // It has the records that the roll's floors stand for.
 
-  std::uint64_t digest() const { return digest_; }      // Of all but the roll.
+  std::uint64_t digest() const { return digest_; }  // Of all but the roll.
+  // As its last probe said. That is no news for gossip, which would only add to the work of a starved
+  // cluster.
+  bool is_starved(const NodeEntry& entry) const;
+  void note_starved(const NodeId& id, RunId run, bool starved);
+
   std::uint64_t revision() const { return revision_; }  // Rises with every change.
 
   // Calls `visit(entry, key_of(entry.id), fingerprint(entry))` for each of entries(), and reads none of them.
@@ -167,6 +172,7 @@ class Map {
   Epoch top_epoch_;
   std::uint64_t digest_ = 0;
   std::uint64_t revision_ = 0;
+  std::map<NodeId, RunId> starved_;
   std::vector<Step> steps_;  // The latest, at least as many as there are entries.
 };
 

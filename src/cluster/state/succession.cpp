@@ -80,15 +80,13 @@ Succession judge_succession(const Map& map, const Record& record, const NodeEntr
 
 std::vector<const NodeEntry*> live_candidates(const Map& map, const Record& record) {
   std::vector<const NodeEntry*> candidates;
-  for (const bool staying : {true, false}) {
-    for (const Member& member : record.in_sync | std::views::drop(1)) {
-      const NodeEntry* entry = map.node(member.node);
-      if (entry && !map.gone(member) && !entry->disk_failing &&
-          (entry->staying() && !entry->reassigned) == staying) {
-        candidates.push_back(entry);
-      }
-    }
+  for (const Member& member : record.in_sync | std::views::drop(1)) {
+    const NodeEntry* entry = map.node(member.node);
+    if (entry && !map.gone(member) && !entry->disk_failing) candidates.push_back(entry);
   }
+  std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* entry) {
+    return std::pair(!entry->staying() || entry->reassigned, map.is_starved(*entry));
+  });
   return candidates;
 }
 

@@ -38,6 +38,23 @@ STORY(Starvation, StarvedNodesStillReportSilenceAndVote) {
   }
 }
 
+// The cut rack can still send, or still hear, or neither.
+STORY(Starvation, ACutStallsNoShardForLongAndItsHealingCostsNoCopy) {
+  for (std::uint64_t seed = 1; seed <= 9; ++seed) {
+    Story story({.seed = seed, .shards = 14, .racks = 7, .keys_per_shard = 1});
+    story.share_cores(story.all(), 2).add_busy_loops(20);
+    story.run_for(2s);
+    const Nodes rack = story.rack(0), others = story.all_but(rack);
+    const bool deaf = seed % 3 == 0;
+    story.network.impair(deaf ? others : rack, deaf ? rack : others, {}, seed % 3 != 1);
+    EXPECT_LT(seconds(story.clients.longest_outage(15s)), 4) << seed;
+    story.network.mend_all();
+    const unsigned evictions = story.events("evict");
+    EXPECT_LT(seconds(story.clients.longest_outage(10s)), 1) << seed;
+    EXPECT_EQ(story.events("evict"), evictions) << seed;
+  }
+}
+
 STORY(Starvation, AHostKeepsToItsBudgetThoughAllItsShardsLosePackets) {
   Story story({.shards = 30,
                .nodes_per_host = 30,
@@ -45,18 +62,15 @@ STORY(Starvation, AHostKeepsToItsBudgetThoughAllItsShardsLosePackets) {
                .command_gap = 5ms,
                .first_retransmit = 200ms});
   story.network.impair(story.all(), story.all(), {.loss = 0.03}, true);
-  story.run_for(2s);
-  std::map<NodeNumber, unsigned> sent;
-  story.drop<cluster::Echo>([&](NodeNumber from, NodeNumber, const cluster::Echo& echo) {
-    sent[from] += !echo.answer;
+  story.run_for(5s);
+  std::map<unsigned, unsigned> sent;  // Echoes and answers, by host.
+  story.drop<cluster::Echo>([&](NodeNumber from, NodeNumber, const cluster::Echo&) {
+    ++sent[story.machine(from).host];
     return false;
   });
-  constexpr Duration kSpan = 6s;
-  story.run_for(kSpan);
-  const unsigned share = cluster::HostBudget::kDatagramsPerSecond / 30;
-  const unsigned most = std::ranges::max(sent | std::views::values);
-  EXPECT_GT(most, share);
-  EXPECT_LE(most, share * ((kSpan + cluster::HostBudget::kSavedUp) / 1s));
+  story.run_for(3s);
+  ASSERT_FALSE(sent.empty());
+  EXPECT_LT(std::ranges::max(sent | std::views::values) / 3, cluster::HostBudget::kDatagramsPerSecond);
 }
 
 }  // namespace

@@ -102,20 +102,68 @@ STORY(Zones, PrimariesGatherInOneWhoseLossTheVotersOutlive) {
 
 // Otherwise a ballot would need every single survivor.
 STORY(Zones, TheVotersOutliveThePrimariesZoneAndOneMoreNode) {
-  Region region(in_zones(30, 0));
-  region.set_primary_zone("z0");
-  region.run_for(20s);
-  ASSERT_THAT(region.zones_of_primaries(), Each(0));
-  Nodes lost = region.zone(0);
-  const auto& seats = region.process(0)->agent().map().roll().seats;
-  const auto elsewhere = [&](const cluster::Seat& seat) {
-    return region.zone_of(region.number_of(seat.node)) != 0;
-  };
-  const NodeNumber slow = region.number_of(std::ranges::find_if(seats, elsewhere)->node);
-  region.network.impair({slow}, region.all(),
-                        {Story::kinds<cluster::Agenda, cluster::Check, cluster::RelayBatch>()});
-  region.lose(lost, Loss::kPause);
-  EXPECT_LT(region.outage(), 1);
+  for (const unsigned shards : {30, 9, 3}) {
+    Region region(in_zones(shards, 0));
+    region.set_primary_zone("z0");
+    region.run_for(20s);
+    ASSERT_THAT(region.zones_of_primaries(), Each(0));
+    Nodes lost = region.zone(0);
+    const auto& seats = region.process(0)->agent().map().roll().seats;
+    const auto elsewhere = [&](const cluster::Seat& seat) {
+      return region.zone_of(region.number_of(seat.node)) != 0;
+    };
+    const NodeNumber slow = region.number_of(std::ranges::find_if(seats, elsewhere)->node);
+    region.network.impair({slow}, region.all(),
+                          {Story::kinds<cluster::Agenda, cluster::Check, cluster::RelayBatch>()});
+    region.lose(lost, Loss::kPause);
+    EXPECT_LT(region.outage(), 1) << shards;
+  }
+}
+
+STORY(Zones, EvenlySpreadVotersOutliveAZoneAndOneMoreNode) {
+  for (const unsigned shards : {3, 4, 7}) {
+    Region region(in_zones(shards, 0));
+    const unsigned lost = region.zone_of(region.primary(0));
+    unsigned other = 1;
+    while (region.zone_of(region.primary(other)) == lost) ++other;
+    region.kill(region.primary(other));
+    region.lose(region.zone(lost), Loss::kKill);
+    EXPECT_LT(region.outage(region.record(0).slots), 1) << shards;
+  }
+}
+
+STORY(Zones, ASlowCopyIsReplacedWithinItsZone) {
+  Region region(in_zones(6, 3));
+  const NodeNumber slow = region.candidate(0);
+  region.set_disk(slow, DiskTrouble::kNone, 500ms);
+  ASSERT_TRUE(region.run_until([&] { return region.copies(0).size() == 2; }, 20s));
+  ASSERT_TRUE(region.run_until(
+      [&] { return region.copies(0).size() == 3 && std::ranges::count(region.copies(0), slow) == 0; }, 60s));
+  EXPECT_THAT(region.zones_with_copies(), Each(3));
+}
+
+STORY(Zones, PrimariesGatherThoughOneNodeKeepsRestarting) {
+  for (const bool spare : {true, false}) {
+    Plan plan = in_zones(3, 1);
+    plan.cluster.timing.rebalance_after = 10s;
+    Region region(plan);
+    const NodeNumber restarting =
+        region
+            .nodes([&](NodeNumber node) {
+              return spare ? !region.process(node)->agent().map().nodes().front().shard
+                           : node == region.candidate(0);
+            })
+            .at(0);
+    const unsigned wanted = (region.zone_of(restarting) + 1) % 3;
+    for (int restart = 0; restart < 6; ++restart) {
+      region.kill(restarting);
+      region.start(restarting);
+      region.run_for(1s);
+      region.set_primary_zone(fmt::format("z{}", wanted));
+      region.run_for(5s);
+    }
+    EXPECT_THAT(region.zones_of_primaries(), Each(wanted)) << spare;
+  }
 }
 
 STORY(Zones, ALoneCopyIsGivenNoSpareOfTheLostZone) {
