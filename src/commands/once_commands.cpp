@@ -141,7 +141,7 @@ void once(Call& call) {
 
 // A repeat changes nothing, so a shard that refuses writes still answers it.
 void refine_once(Executor& executor, const Session& /*session*/, Args args, Need& need) {
-  need.repeats = used_token(executor.parts(), *need.slot, args) != nullptr;
+  need.only_repeats = need.repeats = used_token(executor.parts(), *need.slot, args) != nullptr;
   if (need.repeats) need.access = Access::kRead;
 }
 

@@ -71,6 +71,10 @@ void unsubscribe_from_events(Call& call) {
 template <Message::Reach kReach>
 void publish(Call& call) {
   Executor::Parts& parts = call.executor.parts();
+  if (!call.session.may_publish) {
+    parts.stop(std::string(text_of(resp::Reason::kBehindRefusedWrite)));
+    return call.fail(parts.stop_error);
+  }
   if (parts.current.published_bytes > kMaxPublishedBytes) {
     parts.stop("ERR One transaction or script may publish 64 MiB at most, so nothing was changed");
     return call.fail(parts.stop_error);

@@ -73,10 +73,7 @@ bool has_expected_scripts(const Executor::Parts& parts, const Session& session) 
 bool is_shed(Executor& executor, const Session& session, Prepared request) {
   request.tag = nullptr;
   if (!session.expectation || !session.expectation->only_repeat) return false;
-  // Beside its repeats, a transaction may hold a read or a message, which would overtake a refused write.
-  const bool does_more =
-      session.in_multi && (session.transaction->flags & (kRead | kPublishes | kRunsOthers)) != 0;
-  return does_more || !executor.need(session, request).repeats;
+  return !executor.need(session, request).only_repeats;
 }
 
 // In the same entry as the request's effects.

@@ -122,6 +122,7 @@ void refine_exec(Executor& executor, const Session& session, Args /*args*/, Need
   if (transaction.rejected || transaction.cross_slot) return;
   need = {access_for(flags_of(executor, transaction)), transaction.slot};
   need.repeats = need.access == Access::kRead && has_used_token(executor.parts(), transaction);
+  need.only_repeats = need.repeats && (transaction.flags & (kRead | kPublishes | kRunsOthers)) == 0;
   if (!transaction.watches.empty()) need.access = std::max(need.access, Access::kRead);
 }
 

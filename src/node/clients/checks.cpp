@@ -43,7 +43,7 @@ template <auto... kChecks>
 Verdict Checks::judge(const Offer& offer) {
   const Verdict verdict = run_checks(offer);
   if (const auto* const refusal = std::get_if<Refuse>(&verdict)) [[unlikely]]
-    note_refused(offer, refusal->reason);
+    hold_back_followers(offer, refusal->reason);
   if (offer.client.in_multi && offer.client.is_behind_refused_write()) [[unlikely]]
     note_lost_transaction(offer, verdict);
   return verdict;
@@ -99,7 +99,7 @@ inline Verdict Checks::check_overload(const Offer& offer) {
   if (!client.is_being_shed()) [[likely]]
     return Run{};
   const bool is_work = offer.need.confirmed() || (offer.has(commands::kPublishes) && !client.in_multi);
-  if (!is_work || offer.has(commands::kAdmin) || client.blocked || offer.need.repeats) return Run{};
+  if (!is_work || offer.has(commands::kAdmin) || client.blocked || offer.need.only_repeats) return Run{};
   client.waiting_since = kNever;
   // Only the end of the connection can tell a client that has turned its replies off since.
   return Refuse{.reason = Reason::kOverloaded, .hangs_up = client.replies != Connection::Replies::kOn};
@@ -128,10 +128,11 @@ inline Verdict Checks::check_held_messages(const Offer& offer) {
 }
 
 // Refuse a PUBLISH that follows a refused write, since it may announce that write. If the write was for the
-// same slot, the gate gives both the same error.
+// same slot, the gate gives both the same error. A script is stopped and rolled back when it comes to publish.
 inline Verdict Checks::check_publishing_order(const Offer& offer) {
-  const Connection& client = offer.client;
-  if (client.is_behind_refused_write() && offer.has(commands::kPublishes) &&
+  Connection& client = offer.client;
+  client.may_publish = !client.is_behind_refused_write();
+  if (!client.may_publish && offer.has(commands::kPublishes) &&
       !(offer.request.slot && client.is_behind_refusal(offer.request.slot))) [[unlikely]]
     return Refuse{Reason::kBehindRefusedWrite};
   return Run{};
@@ -262,8 +263,17 @@ void Checks::note_lost_transaction(const Offer& offer, const Verdict& verdict) {
     client.note_refusal({Reason::kBehindRefusedWrite});
 }
 
-// A refusal inside a transaction is one of all its commands. A gateway orders its clients' messages itself.
+// A script that was stopped for its message holds back its slot, as a transaction does.
 void Checks::note_refused(const Offer& offer, Reason reason) {
+  const commands::Executor::Parts& parts = executor_.parts();
+  if (reason == Reason::kOutOfMemory || parts.stop_error != text_of(Reason::kBehindRefusedWrite))
+    return hold_back_followers(offer, reason);
+  if (!offer.client.is_behind_refusal(offer.need.slot))
+    offer.client.note_refusal({Reason::kBehindRefusedWrite, offer.need.slot});
+}
+
+// A refusal inside a transaction is one of all its commands. A gateway orders its clients' messages itself.
+void Checks::hold_back_followers(const Offer& offer, Reason reason) {
   Connection& client = offer.client;
   const std::optional<Slot> slot = offer.need.slot;
   // Shedding refuses a whole stretch of input, and no request depends on a message.

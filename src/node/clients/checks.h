@@ -106,6 +106,7 @@ class Checks {
   Verdict check_gate(const Offer& offer);
   Verdict check_migration(const Offer& offer);
 
+  void hold_back_followers(const Offer& offer, resp::Reason reason);
   static void note_lost_transaction(const Offer& offer, const Verdict& verdict);
   bool may_overtake(const Offer& offer) const;
 
