@@ -6,4 +6,6 @@ This was a known issue, which a test had met on a slow machine. A model tester f
 
 **Fix.** It waits for the count for 1 s. A first version waited for 6 s, on the wrong guess that the reply always waits for the hub anyway. `test_publish_does_not_wait_long_for_a_silent_hubs_count` then failed. The count can still be low if the hub is silent for longer, or changes its primary.
 
+**What stays open.** The gateway cannot know the count of a primary that it cannot reach. It could only hold the reply of a confirmed message for as long as that lasts, which that test forbids, or give an error, after which the client would publish the message twice.
+
 **Tests.** `test_a_publish_counts_the_subscribers_of_a_slow_hub` fails on 0.3.0, and the test of a take-over has its plain channel again.

@@ -10,7 +10,7 @@
 
 **What is left to try.** Neither of these has been built.
 
-- A message names the place of its connection's previous one, and listeners and gateways hold it until they have passed that place. That needs a new protocol level, and a model first. A connection that changes lane would then publish one message in each round trip, and a hub that is down would hold up its other lanes.
+- A message names the place of its connection's previous one, and listeners and gateways hold it until they have passed that place. [A small model](prototypes/stand-in-lanes.pml) holds with that rule, and fails without it. The rule needs a new protocol level, and a listener would have to follow lanes in which it has no subscription. A connection that changes lane would then publish one message in each round trip, and a hub that is down would hold up its other lanes.
 - All channels share one lane. One hub would then carry all classic messages, and its outage would stop them all.
 
 **Way round.** Channels with the same hash tag share a lane.
