@@ -151,6 +151,14 @@ void Channels::disconnect(const Subscribers& subscribers, bool for_good) {
   }
 }
 
+void Channels::note_events() {
+  if (std::exchange(has_had_events_, true)) return;
+  std::vector<Session*> links;
+  for (const auto& [pattern, subscribers] : subscribers_[kEventPattern])
+    links.insert(links.end(), subscribers.begin(), subscribers.end());
+  for (Session* link : links) outlet_.push(*link, kNotifying);
+}
+
 void Channels::disconnect_all() {
   for (const StringMap<Subscribers>& named : subscribers_) {
     for (const auto& [name, subscribers] : named) disconnect(subscribers, true);

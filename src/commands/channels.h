@@ -57,6 +57,10 @@ class Channels {
   // How many subscriptions such a message would reach.
   std::size_t audience(std::string_view channel, bool shard) const;
   bool wants_event(std::string_view channel) const;
+  // Notifications are on. A gateway's link that listens to a pattern of them is told so with this push.
+  static constexpr std::string_view kNotifying = ">1\r\n$9\r\nnotifying\r\n";
+  void note_events();
+  bool has_had_events() const { return has_had_events_; }
 
   const StringMap<Subscribers>& all(ChannelKind kind) const { return subscribers_[kind]; }
 
@@ -69,6 +73,7 @@ class Channels {
   Outlet& outlet_;
   Host& host_;
   std::array<StringMap<Subscribers>, 4> subscribers_;
+  bool has_had_events_ = false;
 };
 
 }  // namespace quorate::commands

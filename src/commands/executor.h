@@ -77,8 +77,8 @@ enum class Access : std::uint8_t {
 
 struct alignas(8) Need {
   Access access = Access::kNone;
-  std::optional<Slot> slot;  // None for a command on the whole shard.
-  bool repeats = false;      // It has run here before, so no refusal may say that it did not happen.
+  std::optional<Slot> slot;   // None for a command on the whole shard.
+  bool repeats = false;       // It has run here before, so no refusal may say that it did not happen.
   bool only_repeats = false;  // It does nothing else, so it overtakes no refused write and is never shed.
 
   bool confirmed() const { return access >= Access::kRead; }

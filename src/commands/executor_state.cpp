@@ -31,7 +31,9 @@ void Executor::load_users(std::string_view default_password, std::string_view ac
 
 void Executor::set_event_classes(std::string_view letters) {
   parts_->notifier.set_classes(letters);
-  if (parts_->notifier.enabled()) parts_->listen();
+  if (!parts_->notifier.enabled()) return;
+  parts_->listen();
+  parts_->channels.note_events();
 }
 
 void Executor::set_evictable_keys(std::string_view patterns) { parts_->evictor.set_patterns(patterns); }

@@ -1,5 +1,6 @@
 // Publishing and subscribing. docs/dev/design-messages.md says how a classic message travels.
 #include "commands/families.h"
+#include "commands/keys/digest.h"
 #include "commands/parts.h"
 #include "resp/errors.h"
 
@@ -51,13 +52,20 @@ void unsubscribe(Call& call) {
   }
 }
 
-void subscribe_to_events(Call& call) {
-  if (!call.session.gateway) return call.fail(kOnlyForGateways);
-  if (!call.session.authenticated) return call.fail(text_of(resp::Reason::kNoAuth));
+// A gateway's call needs the right to the plain command that it stands for, and otherwise fails here.
+bool may_run(Call& call, Args plain) {
+  if (!call.session.gateway) return call.fail(kOnlyForGateways), false;
+  if (!call.session.authenticated) return call.fail(text_of(resp::Reason::kNoAuth)), false;
   Executor::Parts& parts = call.executor.parts();
+  const auto denial = parts.deny(call.session, *parts.table.find(plain), plain);
+  if (denial) call.fail(*denial);
+  return !denial;
+}
+
+void subscribe_to_events(Call& call) {
   const std::array<std::string_view, 2> plain{"psubscribe", call[2]};
-  if (const auto denial = parts.deny(call.session, *parts.table.find(plain), plain))
-    return call.fail(*denial);
+  if (!may_run(call, plain)) return;
+  if (channels_of(call).has_had_events()) call.reply.raw(Channels::kNotifying);
   Call inner = call;
   inner.args = plain;
   subscribe<kEventPattern>(inner);
@@ -120,6 +128,14 @@ void count_patterns(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(channels_of(call).all(kChannelPattern).size()));
 }
 
+// A user who may count the patterns has no right to read them.
+void digest_patterns(Call& call) {
+  if (!may_run(call, std::array<std::string_view, 2>{"pubsub", "numpat"})) return;
+  const auto& all = channels_of(call).all(kChannelPattern);
+  call.reply.array(all.size());
+  for (const auto& [pattern, subscribers] : all) call.reply.bulk(sha1_hex(pattern));
+}
+
 void handed(Call& call) {
   if (!call.session.gateway) return call.fail(kOnlyForGateways);
   if (const auto slot = call.integer_between(2, 0, kSlotCount - 1))
@@ -178,6 +194,8 @@ constexpr Command kPubsubCommands[] = {
      "lanes epochs mark",
      "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
      "mark to ask about again. 0 is now."},
+    {"gateway|patterns", 2, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, digest_patterns, "",
+     "For gateways: gives a digest of each pattern in use on this node, with the rights of PUBSUB NUMPAT."},
     {"pubsub|channels", -2, 0, kPubsubGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
      "Lists the channels with subscribers on this node."},
     {"pubsub|shardchannels", -2, 0, kPubsubGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",

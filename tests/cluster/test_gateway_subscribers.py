@@ -137,3 +137,79 @@ def test_a_subscription_to_a_nodes_events_needs_the_right_to_its_pattern(make_cl
         assert node.call("ACL", "SETUSER", "shop", "resetchannels") == "OK"
         with pytest.raises(ConnectionError):
             link.read()
+
+
+def test_a_client_hears_its_own_shard_message_before_it_unsubscribes(make_cluster):
+    with make_cluster(shards=1, node_timeout="60s").add_gateway().connect() as client:
+        client.call("HELLO", 3)
+        for n in range(40):
+            client.send(("SSUBSCRIBE", "c"), ("SPUBLISH", "c", n), ("SUNSUBSCRIBE", "c")[: 1 + n % 2])
+            first, second, third = (client.read() for _ in range(3))
+            assert first[0] == "ssubscribe" and ["smessage", "c", str(n)] in (second, third)
+            assert 1 in (second, third) and client.read() == ["sunsubscribe", "c", 0]
+
+
+def test_a_pattern_counts_once_at_however_many_primaries(make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    gateway = cluster.add_gateway()
+    with contextlib.ExitStack() as stack:
+        for server in gateway, *cluster.nodes:
+            assert stack.enter_context(server.connect()).call("PSUBSCRIBE", "news*")[2] == 1
+        assert stack.enter_context(gateway.connect()).call("PSUBSCRIBE", "__key*")[2] == 1
+        assert gateway.call("PUBSUB", "NUMPAT") == 2
+        for node in cluster.nodes:
+            assert node.call("ACL", "SETUSER", "shop", "on", ">secret", "+get") == "OK"
+        client = stack.enter_context(gateway.connect())
+        assert client.call("AUTH", "shop", "secret") == "OK"
+        assert client.call("PUBSUB", "NUMPAT").code == "NOPERM"
+
+
+@pytest.mark.parametrize("lookout", ["stays", "leaves", "leaves amid the change"])
+def test_wide_patterns_need_no_other_primaries_until_one_has_notifications(make_cluster, lookout):
+    cluster = make_cluster(node_timeout="60s")
+    gateway = cluster.add_gateway()
+
+    def links(node):
+        return len(node.call("CLIENT", "LIST", "TYPE", "pubsub").splitlines())
+
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(gateway.connect()) for _ in range(5)]
+        for client in clients:
+            assert client.call("PSUBSCRIBE", "*:set")[2] == 1
+        far = (home_of(cluster, "PSUBSCRIBE") + 1) % 3
+        node = cluster.primary(far)
+        wait_until(lambda: links(node) == 1, "all subscribers but one to leave the node")
+        if lookout == "leaves":
+            first = node.call("CLIENT", "LIST", "TYPE", "pubsub").split()[0]
+            clients.pop(0).close()
+            wait_until(lambda: first not in node.call("CLIENT", "LIST").split() and links(node), "an heir")
+        assert node.call("CLIENT", "KILL", "TYPE", "pubsub") == 1
+        wait_until(lambda: links(node) == 1, "the link to come back")
+        assert gateway.call("PUBLISH", "news:set", "classic") == len(clients)
+        assert {client.read()[-1] for client in clients} == {"classic"}
+
+        gateway.pause()
+        if lookout == "leaves amid the change":
+            assert node.call("CLIENT", "KILL", "TYPE", "pubsub") == 1
+            clients.pop(0).close()
+        assert node.call("CONFIG", "SET", "notify-keyspace-events", "E$") == "OK"
+        assert node.call("SET", cluster.key(far), 1) == "OK"
+        gateway.resume()
+        if lookout == "stays":
+            assert clients.pop(0).read()[-1] == cluster.key(far)
+        for client in clients:
+            with contextlib.suppress(ConnectionError):  # Each hears the event or is closed.
+                assert client.read()[-1] == cluster.key(far)
+
+
+@pytest.mark.parametrize("prefix", ["", "P"])
+@pytest.mark.parametrize("way", ["node", "gateway"])
+def test_a_client_hears_its_own_classic_message_before_it_unsubscribes(make_cluster, way, prefix):
+    cluster = make_cluster(shards=2, replicas=1, node_timeout="60s")
+    with (cluster.add_gateway() if way == "gateway" else cluster.primary(0)).connect() as client:
+        client.call("HELLO", 3)
+        for n in range(16):
+            assert client.call(prefix + "SUBSCRIBE", channel := f"news{n}")[2] == 1
+            client.send(("PUBLISH", channel, "text"), (prefix + "UNSUBSCRIBE",))
+            count, message = sorted((client.read(), client.read()), key=lambda reply: reply != 1)
+            assert count == 1 and message[-2:] == [channel, "text"] and client.read()[1:] == [channel, 0]

@@ -128,6 +128,8 @@ Rules tracking_rules();
 void forward(Call& call);
 void publish(Call& call);
 void spublish(Call& call);
+// Puts the call off until hubs have the messages that these shards keep, or have been silent for a second.
+void await_hubs(Call& call, const std::set<ShardIndex>& shards);
 // For what only a node can do.
 void refuse(Call& call);
 // Inside MULTI.

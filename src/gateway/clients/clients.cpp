@@ -278,6 +278,7 @@ Instant Clients::tend_subscribers(Instant now) {
       Subscriber* const subscriber = subscriber_of(id);
       if (subscriber == nullptr) return true;
       subscriber->end_silent_feeds(now);
+      subscriber->share_lookout();
       if (map_changed || now >= subscriber->due()) subscriber->place_all(now);
       for (const Address& node : subscriber->awaits_room_at()) awaiting_room_[node].push_back(id);
       return false;

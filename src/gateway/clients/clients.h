@@ -50,6 +50,7 @@ class Clients {
   // reply.
   bool claim_share(Client& client, const Login& login);
   Subscriber::Eviction claim_link(const Client& client);  // As Subscriber::Owner has it.
+  Lookout& lookout() { return lookout_; }
   void shed(Client& client);
   void close(Client& client);
   void keep_after_hang_up(Client& client);
@@ -95,6 +96,7 @@ class Clients {
   Turns turns_{parts_};
   Caches caches_{parts_};
   std::vector<Rule> rules_;  // By command id.
+  Lookout lookout_;
   ById clients_;
   std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.
   std::uint64_t last_id_ = 0;

@@ -40,8 +40,16 @@ class Subscriber::Feed final : public Link {
     bool logs_in = false;
     bool for_run = false;
     bool for_places = false;
+    bool for_messages = false;
     bool whether_late = false;
     std::optional<Slot> after_events_of;
+  };
+
+  // Messages for which the client waits, in order to unsubscribe.
+  struct Debt {
+    commands::Lanes lanes = 0;  // None for those of shard channels.
+    std::int64_t mark = 0;      // As GATEWAY HEARD has it.
+    bool asked = false;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
@@ -91,6 +99,18 @@ class Subscriber::Feed final : public Link {
     request({"GATEWAY", "RUN"}, {.for_run = true});
   }
 
+  // The last answer comes behind the messages that it owes.
+  void ask_for_messages() {
+    if (!debt || !ready() || std::exchange(asked_for_messages, true)) return;
+    debt->asked = true;
+    if (debt->lanes == 0) return request({"GATEWAY", "RUN"}, {.for_messages = true});
+    request({"GATEWAY", "HEARD", std::to_string(debt->lanes), "0", std::to_string(debt->mark)},
+            {.for_messages = true});
+  }
+
+  // Once its node has confirmed a twin: that node has had no notifications in this run.
+  bool is_mute() const { return !notifying && !lacks_twins; }
+
   void ask_for_places(const Key& key) {
     request({"GATEWAY", "COVERED", kSubscribe[index_of(key.first)], key.second},
             {.key = key, .for_places = true});
@@ -105,6 +125,9 @@ class Subscriber::Feed final : public Link {
   std::deque<Asked> asked;
   std::int64_t run = 0;  // Its node's.
   bool questioned = false;
+  std::optional<Debt> debt;
+  bool asked_for_messages = false;
+  bool notifying = false;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   Instant left_at;        // When the first of those moved.
   bool wanted = true;

@@ -12,6 +12,10 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   for (resp::Token& token : tokens) resp::read_token(left, token);
   bool error = tokens[0].type == resp::Type::kError;
   if (reply.starts_with('>') && tokens[1].text == "lost") return user_.on_subscription_broken();
+  if (reply.starts_with('>') && tokens[1].text == "notifying") {
+    feed.notifying = owner_.lookout.found_events = true;
+    return share_lookout();
+  }
   if (!error && tokens[1].text.ends_with("message")) {
     const ChannelKind kind = tokens[1].text == "pmessage"   ? ChannelKind::kPattern
                              : tokens[1].text == "smessage" ? ChannelKind::kShard
@@ -60,6 +64,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     if (owed != feed.owes_events_of.end()) feed.owes_events_of.erase(owed);
     return;
   }
+  if (asked.for_messages) return take_mark(feed, error ? 0 : tokens[0].integer);
   if (asked.for_run) {
     feed.questioned = false;
     feed.run = tokens[0].integer;
@@ -110,8 +115,13 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   // A subscription to events is held at every node, and a classic message seldom matches it.
   placement.joined = entry->second.awaited && !is_everywhere(asked.key) ? commands::kAllLanes : 0;
   for (auto& [other, each] : entry->second.feeds) each.answers = 0;
-  if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
+  if (asked.key.first == ChannelKind::kEvents && feed.is_mute()) {
+    if (!owner_.lookout.found_events)
+      std::erase_if(lost_events_, [&](const auto& lost) { return lost.first == feed.node(); });
+    share_lookout();
+  } else if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second)) {
     feed.ask_whether_late(asked.key);
+  }
   locate_feeds(asked.key, entry->second);
   if (settle(asked.key, entry->second, feed.heard_at())) user_.on_subscribed("");
 }

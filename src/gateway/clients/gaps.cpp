@@ -20,6 +20,8 @@ void Subscriber::note_break(Feed& feed) {
     };
     if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
       return user_.on_subscription_broken();
+    // A mute node says on the next link whether it still is.
+    if (key.first == ChannelKind::kEvents && feed.is_mute()) continue;
     if (!is_everywhere(key) && placement->second.needed) suspects_.emplace(feed.node(), feed.run);
   }
 }

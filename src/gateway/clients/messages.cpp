@@ -137,6 +137,15 @@ void Subscriber::deliver(Entry& entry, const Message& message, std::string_view 
   if (is_early(entry) || (!messaging::has_lane(entry.begun, message.lane) && message.made_at < entry.since))
     return;
   entry.begun |= 1 << message.lane;
+  if (!id.has_place()) {
+    const auto [last, fresh] = entry.last_numbers.try_emplace({id.origin, message.lane}, id.number);
+    if (fresh) {
+      entry.bytes += kOverhead;
+      bytes_ += kOverhead;
+    } else if (id.number <= std::exchange(last->second, id.number)) {
+      return user_.on_subscription_broken();
+    }
+  }
   bytes_ -= entry.order.bytes();
   const bool in_order = entry.order.admit(message.channel, id.turn);
   bytes_ += entry.order.bytes();

@@ -21,15 +21,22 @@ bool await_delivery(Call& call, Command::Route route) {
     return call.now > each.second.at + kLongestDelivery ||
            call.parts.map[each.first].state == Shard::State::kDown;
   });
-  std::vector<ShardIndex> shards;
+  std::set<ShardIndex> shards;
   for (const auto& [shard, earlier] : published) {
-    if (shard != call.shard() && (earlier.routes & rivals_of(route)) != 0) shards.push_back(shard);
+    if (shard != call.shard() && (earlier.routes & rivals_of(route)) != 0) shards.insert(shard);
   }
   if (shards.empty()) return true;
   if (!call.await_quiet()) return false;
+  for (const ShardIndex shard : shards) published.erase(shard);
+  await_hubs(call, shards);
+  return false;
+}
+
+}  // namespace
+
+void await_hubs(Call& call, const std::set<ShardIndex>& shards) {
   std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
-    published.erase(shard);
     Command& poll = *requests.emplace_back(&call.aside(shard, {"GATEWAY", "DELIVERED", "0"}));
     poll.polls = true;
     poll.hasty_wait = kLongestQueue;  // To give up can cost subscribers their connections.
@@ -37,15 +44,16 @@ bool await_delivery(Call& call, Command::Route route) {
   call.send_all(requests, [](std::span<const std::string> /*parts*/, resp::Writer& /*reply*/) {});
   call.run_alone();
   call.put_off = true;
-  return false;
 }
-
-}  // namespace
 
 // A subscriber may go on to read what the client wrote before it published. Within a slot, the chain keeps
 // the order.
 bool Call::may_publish(Publishes publishes, Command::Route route) {
   if (publishes == Publishes::kNo) return true;
+  if (client.subscriber && route != Command::kNoRoute && shard() != kNoShard) {
+    auto& shards = client.subscriber->published_at;
+    (shards ? *shards : shards.emplace()).insert(shard());
+  }
   const bool follows =
       client.sole_slot == slot && (client.only_publishing || publishes == Publishes::kPerhaps);
   const bool waits = !follows && !await_quiet();

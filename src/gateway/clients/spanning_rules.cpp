@@ -77,12 +77,17 @@ void write_flushed(PartReplies parts, resp::Writer& reply) {
 
 void flush(Call& call) { send_to_shards(call, write_flushed, Cover::kSlots); }
 
-void write_union(PartReplies parts, resp::Writer& reply) {
-  if (write_first_error(parts, false, reply)) return;
+std::set<std::string_view> union_of(PartReplies parts) {
   std::set<std::string_view> all;
   for (const std::string& part : parts) {
     for (const std::string_view element : elements_of(part)) all.insert(element);
   }
+  return all;
+}
+
+void write_union(PartReplies parts, resp::Writer& reply) {
+  if (write_first_error(parts, false, reply)) return;
+  const std::set<std::string_view> all = union_of(parts);
   reply.array(all.size());
   for (const std::string_view element : all) reply.raw(element);
 }
@@ -135,6 +140,17 @@ void count_subscribers(Call& call) {
   });
 }
 
+// A pattern that is in use at several primaries is still one pattern.
+void count_patterns(Call& call) {
+  if (call.parts.dialler.level < kFourthProtocolLevel) return sum_over_shards(call);
+  static constexpr std::string_view kQuestion[] = {"GATEWAY", "PATTERNS"};
+  call.args = kQuestion;
+  call.encoded = {};
+  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
+    if (!write_first_error(parts, false, reply)) reply.integer(std::ssize(union_of(parts)));
+  });
+}
+
 constexpr std::uint8_t kSplit = Rule::kSpansSlots | Rule::kQueueable;
 constexpr Rule kSpanningRules[] = {
     {"mget", mget, kSplit},
@@ -153,7 +169,7 @@ constexpr Rule kSpanningRules[] = {
     {"pubsub|shardchannels", union_over_shards, Rule::kBarrier},
     {"pubsub|numsub", count_subscribers, Rule::kBarrier},
     {"pubsub|shardnumsub", count_subscribers, Rule::kBarrier},
-    {"pubsub|numpat", sum_over_shards, Rule::kBarrier},
+    {"pubsub|numpat", count_patterns, Rule::kBarrier},
 };
 
 }  // namespace

@@ -32,6 +32,7 @@ Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directo
       owner_(std::move(owner)) {}
 
 Subscriber::~Subscriber() {
+  leave_lookout();
   for (auto& [node, feed] : feeds_) dialler_.retire(std::move(feed));
 }
 
@@ -58,7 +59,9 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
   if (kind == ChannelKind::kPlain || kind == ChannelKind::kPattern)
     entry->second.lanes = messaging::lanes_of(name, kind == ChannelKind::kPattern);
   due_ = std::min(due_, deadline_);
+  if (kind == ChannelKind::kEvents) share_lookout();
   place(entry->first, entry->second, now);
+  if (rests(entry->first)) settle(entry->first, entry->second, now);
   if (kind == ChannelKind::kPattern && !is_of_events(kind, name) && may_match_events(name))
     add(ChannelKind::kEvents, name);
   return true;
@@ -73,6 +76,7 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
   entries_.erase(entry);
+  if (count(ChannelKind::kEvents) == 0) leave_lookout();
   due_ = std::min(due_, dialler_.host.now() + kKeepUnusedFeed);
   return true;
 }
@@ -129,6 +133,12 @@ bool Subscriber::may_have_link(const Address& node, bool needed, Eviction& evict
 }
 
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
+  if (rests(key)) {
+    entry.placed = true;
+    entry.starved = false;
+    entry.starved_since = entry.deaf_since = kNever;
+    return withdraw(key, entry);
+  }
   const std::vector<Source> sources = sources_of(key);
   if (sources.empty()) {  // Its slot is on its way to another shard.
     for (const auto& [feed, placement] : entry.feeds) feed->wanted = true;
@@ -137,7 +147,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   }
   Placements kept;
   bool complete = true;
-  bool starved = false;
+  entry.starved = false;
   for (const auto& [node, needed, events_of, publishes] : sources) {
     if (!feeds_.contains(node) && dialler_.is_crowded(node)) {
       complete &= !needed;
@@ -149,7 +159,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     if (!may_have_link(node, needed, eviction)) {
       dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
       complete &= !needed;
-      starved |= needed;
+      entry.starved |= needed;
       due_ = std::min(due_, now + kLongestFeedPause);
       continue;
     }
@@ -170,7 +180,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     if (!old) placement.epoch = map_[map_.owner(key_slot(key.second))].epoch;
     if (!entry.awaited) feed->set_moving(true);
   }
-  entry.starved_since = starved && !entry.awaited ? std::min(entry.starved_since, now) : kNever;
+  entry.starved_since = entry.starved && !entry.awaited ? std::min(entry.starved_since, now) : kNever;
   if (is_everywhere(key)) {
     bridge(entry, kept, complete, now);
   } else if (now - kFeedPatience > entry.starved_since) {
@@ -252,6 +262,7 @@ void Subscriber::take_up(Feed& feed) {
   for (const auto& [key, entry] : entries_) {
     if (entry.feeds.contains(&feed)) feed.ask(key, true);
   }
+  feed.ask_for_messages();
 }
 
 bool Subscriber::settle(const Key& key, Entry& entry, Instant now) {
@@ -262,7 +273,7 @@ bool Subscriber::settle(const Key& key, Entry& entry, Instant now) {
   };
   if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, is_pending)) return false;
   // The whole feed may have been lost meanwhile. The client is owed nothing yet, so another may begin afresh.
-  if (!entry.has_whole_feed()) {
+  if (!entry.has_whole_feed() && !rests(key)) {
     for (auto& [feed, placement] : entry.feeds) placement.located = false;
     return locate_feeds(key, entry), false;
   }
@@ -305,6 +316,7 @@ void Subscriber::place_all(Instant now) {
     if (!feed.wanted && feed.leaving.empty()) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
   if (subscribed) user_.on_subscribed("");
+  pursue_messages(now);
 }
 
 void Subscriber::lose(Feed& feed) {

@@ -29,6 +29,17 @@ inline bool is_of_events(ChannelKind kind, std::string_view name) {
   return kind == ChannelKind::kEvents || (kind != ChannelKind::kShard && name.starts_with("__key"));
 }
 
+class Subscriber;
+
+// While no node has ever had notifications on, one of a gateway's subscribers holds its twins at every node,
+// and the others' twins rest, with no links. Those others are closed if a node turns notifications on.
+// A node answers for its whole run, so a new lookout makes up for the time in which there was none.
+struct Lookout {
+  const Subscriber* holder = nullptr;
+  bool found_all_mute = false;  // This holder has.
+  bool found_events = false;    // Any subscriber has.
+};
+
 class Subscriber {
  public:
   class User {
@@ -52,6 +63,7 @@ class Subscriber {
     // For when no link is free. If it gives an eviction, this one's user is below its share, and may open
     // one.
     std::function<Eviction()> claim_link;
+    Lookout& lookout;          // The gateway's.
     bool stale_reads = false;  // Only then may it listen at a standby.
   };
 
@@ -62,6 +74,10 @@ class Subscriber {
   // Each returns whether it changed anything.
   bool add(ChannelKind kind, std::string_view name);
   bool remove(ChannelKind kind, std::string_view name);
+
+  // Whether the client has had all that was published under these names before its request at this
+  // position. If not, on_subscribed() says when it has.
+  bool catch_up(ChannelKind kind, const std::vector<std::string>& names, std::uint64_t position);
 
   // Its subscriptions stay, as at a node. Those that are made from now on are this user's.
   void log_in(std::shared_ptr<Login> login);
@@ -75,9 +91,14 @@ class Subscriber {
   void place_all(Instant now);
   // Call it often. It ends the links whose nodes have long been silent.
   void end_silent_feeds(Instant now);
+  // Call it often too. It takes the place of a lookout that has left, and acts on what that has found.
+  void share_lookout();
   Instant due() const { return has_spares_ && is_short_of_links() ? Instant::min() : due_; }
   // Nodes that it needs, and has not dialled because they are crowded.
   const std::set<Address>& awaits_room_at() const { return awaits_room_at_; }
+
+  // Once its client has published: the shards that may keep a message of it which no hub has yet.
+  std::optional<std::set<ShardIndex>> published_at;
 
  private:
   static constexpr std::size_t kOverhead = 128;  // Of each thing that it keeps.
@@ -131,19 +152,22 @@ class Subscriber {
     commands::Lanes lanes = 0;  // That can bring it messages.
     Placements feeds;           // It has been asked for on those that are ready.
     bool placed = false;        // It has every feed that it needs.
+    bool starved = false;       // It needs a link, and none is free.
     bool awaited = true;
     Instant awaits_spares_until;
     Instant stranded_since = kNever;  // It is whole only at nodes that have left the map, and may be cut off.
-    Instant starved_since = kNever;   // It needs a link, and none is free.
-    Instant deaf_since = kNever;      // It is not in force at some node that publishes.
-    std::int64_t epoch = 0;           // Of its latest placement that was confirmed.
-    bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
-    std::uint64_t command = 0;        // The one that added it.
-    std::size_t bytes = 0;            // As they were counted then.
-    Instant since;                    // In real time.
-    commands::Lanes begun = 0;  // The client has had a message of these, and so must have all that follow.
+    Instant starved_since = kNever;
+    Instant deaf_since = kNever;  // It is not in force at some node that publishes.
+    std::int64_t epoch = 0;       // Of its latest placement that was confirmed.
+    bool moved_on = false;        // Since it last left a primary, the new one has brought a message.
+    std::uint64_t command = 0;    // The one that added it.
+    std::size_t bytes = 0;        // As they were counted then.
+    Instant since;                // In real time.
+    commands::Lanes begun = 0;    // The client has had a message of these, and so must have all that follow.
     std::array<messaging::GapDetector, commands::kMessageLanes> heard;
     commands::PublisherOrder order{800};  // A node that joined late has not seen the earlier turns.
+    // Below protocol level 3: the number of each origin's last message in each lane.
+    std::map<std::pair<std::uint64_t, messaging::Lane>, std::uint64_t> last_numbers;
   };
 
   std::vector<Source> sources_of(const Key& key) const;
@@ -168,6 +192,14 @@ class Subscriber {
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();
+
+  void leave_lookout();
+  bool rests(const Key& key) const { return resting_ && key.first == ChannelKind::kEvents; }
+
+  // In catching_up.cpp.
+  void pursue_messages(Instant now);
+  void take_mark(Feed& feed, std::int64_t mark);
+  void end_catching_up();
 
   // In messages.cpp.
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
@@ -201,7 +233,11 @@ class Subscriber {
   Instant deadline_ = kNever;  // For those awaited.
   Instant due_ = kNever;
   Duration pause_{};
+  std::optional<std::uint64_t> caught_up_for_;
+  Instant catching_up_until_ = kNever;
   bool has_spares_ = false;
+  bool resting_ = false;
+  bool has_rested_ = false;  // Since it last found all nodes mute itself.
 };
 
 }  // namespace quorate::gateway

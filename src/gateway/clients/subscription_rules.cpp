@@ -25,7 +25,7 @@ void subscribe(Call& call) {
   Client& client = call.client;
   if (!client.subscriber) {
     Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); },
-                            client.stale_reads};
+                            client.clients.lookout(), client.stale_reads};
     client.subscriber = std::make_unique<Subscriber>(call.parts.dialler, call.parts.map, call.parts.directory,
                                                      client.login, client, std::move(owner));
     client.clients.note_subscriber(client);
@@ -44,11 +44,25 @@ void subscribe(Call& call) {
       client.replies.reserve(), kKind, std::move(added), std::string(confirmations.view())});
 }
 
+// A message and its publisher's reply come on different links.
+bool await_messages(Call& call, ChannelKind kind, const std::vector<std::string>& names) {
+  Client& client = call.client;
+  auto& shards = client.subscriber->published_at;
+  if (kind != ChannelKind::kShard && !shards) return true;
+  if (!call.await_quiet()) return false;
+  if (kind != ChannelKind::kShard && !shards->empty())
+    return await_hubs(call, std::exchange(*shards, {})), false;
+  if (client.subscriber->catch_up(kind, names, client.position)) return true;
+  client.subscribing = std::make_unique<Client::Subscribing>(Client::Subscribing{client.replies.reserve()});
+  return call.await_quiet();
+}
+
 template <ChannelKind kKind>
 void unsubscribe(Call& call) {
   std::unique_ptr<Subscriber>& subscriber = call.client.subscriber;
   std::vector<std::string> names(call.args.begin() + 1, call.args.end());
   if (names.empty() && subscriber) names = subscriber->names(kKind);
+  if (subscriber && !await_messages(call, kKind, names)) return;
   if (names.empty()) confirm(call, kKind, std::nullopt, call.reply);
   for (const std::string& name : names) {
     if (subscriber) subscriber->remove(kKind, name);

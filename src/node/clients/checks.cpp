@@ -128,7 +128,8 @@ inline Verdict Checks::check_held_messages(const Offer& offer) {
 }
 
 // Refuse a PUBLISH that follows a refused write, since it may announce that write. If the write was for the
-// same slot, the gate gives both the same error. A script is stopped and rolled back when it comes to publish.
+// same slot, the gate gives both the same error. A script is stopped and rolled back when it comes to
+// publish.
 inline Verdict Checks::check_publishing_order(const Offer& offer) {
   Connection& client = offer.client;
   client.may_publish = !client.is_behind_refused_write();
@@ -139,10 +140,11 @@ inline Verdict Checks::check_publishing_order(const Offer& offer) {
 }
 
 // A script's message is kept by its shard, whose heir could send it before those that only this node has
-// (P3).
+// (P3). A client that unsubscribes is owed its own messages, which a hub sends before it confirms them.
 inline Verdict Checks::check_earlier_messages(const Offer& offer) {
   const HubWaits* const waits = offer.client.hub_waits();
-  if (waits != nullptr && waits->has_messages() && offer.has(commands::kRunsOthers) && offer.is_gated())
+  if (waits != nullptr && waits->has_messages() &&
+      ((offer.has(commands::kRunsOthers) && offer.is_gated()) || offer.has(commands::kUnsubscribes)))
       [[unlikely]]
     return Wait{Connection::State::kBehindPublish};
   return Run{};

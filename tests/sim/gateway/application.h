@@ -35,6 +35,7 @@ class Application final : public gateway::SocketUser {
   // The texts of its messages, in order.
   const std::vector<std::string>& heard() const { return heard_; }
   unsigned shard_messages = 0;
+  Instant closed_at{};  // By its gateway.
 
  private:
   Operation& send(Operation operation, std::vector<std::string> command);
@@ -43,8 +44,11 @@ class Application final : public gateway::SocketUser {
   std::string fresh_value() const { return fmt::format("v{}", history_.size()); }
 
   std::size_t on_input(std::string_view bytes) override;
-  void on_end_of_input() override { wire_.drop(); }
-  void on_broken(std::string_view /*why*/) override {}
+  void on_end_of_input() override {
+    closed_at = stage_.now();
+    wire_.drop();
+  }
+  void on_broken(std::string_view /*why*/) override { closed_at = stage_.now(); }
 
   Stage& stage_;
   History& history_;

@@ -232,7 +232,7 @@ void Cluster::strike(Duration longest, bool harsh) {
              node->listens_since <= std::max(stage_.now() - 1s, primary.listens_since);
     };
     feeds_harmed_ += primary.listens_since != kNever && std::ranges::none_of(nodes_, covers) ? 1 : 0;
-    ++crashes_;
+    shard_feeds_crashed_ += primary.has_shard_feed() ? 1 : 0;
     primary.crash();
   } else if (kind == 3) {
     primary.freeze_until(stage_.now() + length);

@@ -47,7 +47,8 @@ class Cluster {
   // has closed it. A crash counts only if any other node that had the subscription got it later, and within
   // the last second.
   unsigned feeds_harmed() const;
-  unsigned crashes() const { return crashes_; }
+  // How often a node has crashed while a link on which it had a shard channel's subscription was open.
+  unsigned shard_feeds_crashed() const { return shard_feeds_crashed_; }
   // The texts of the messages that nodes have put on subscribers' links since the last call, by time.
   std::multimap<Instant, std::string> take_fed_messages();
   // Every message that has left its node, by its text.
@@ -83,7 +84,7 @@ class Cluster {
   const bool restless_ = stage_.random.chance(0.25);  // Most of its faults are moves.
   bool keeps_order_ = true;
   unsigned feeds_harmed_ = 0;
-  unsigned crashes_ = 0;
+  unsigned shard_feeds_crashed_ = 0;
   const Duration latency_;
   std::deque<Wire> wires_;
   std::vector<Truth> shards_;

@@ -88,6 +88,7 @@ struct Node::Connection final : commands::Session, gateway::SocketUser {
   Wire& wire;
   std::string input;
   std::deque<Held> held;
+  bool feeds_shard_channel = false;
   Instant parked_since = kNever;
   Instant queued_since;
   std::ptrdiff_t dated_input = 0;  // It had come by then.
@@ -133,6 +134,11 @@ void Node::close(Connection& connection) {
 // The applications speak RESP2.
 bool Node::is_feed(const Wire& wire) {
   return wire.open() && static_cast<const Connection*>(wire.user)->protocol == resp::Protocol::kResp3;
+}
+
+bool Node::has_shard_feed() const {
+  return std::ranges::any_of(
+      connections_, [](const Connection& each) { return each.wire.open() && each.feeds_shard_channel; });
 }
 
 void Node::crash() {
@@ -301,6 +307,7 @@ bool Node::run(Connection& connection, const commands::Prepared& request) {
     if (need.confirmed() && !takes_time(connection)) return false;
     resp::Buffer reply;
     const commands::Outcome outcome = executor_.execute(connection, request, reply);
+    connection.feeds_shard_channel |= connection.subscription_counts().shard_channels > 0;
     if (need.confirmed()) tail.emplace_back(outcome.entries);
     if (!reply.empty())
       connection.held.push_back(

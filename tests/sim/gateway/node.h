@@ -37,6 +37,8 @@ class Node final : public commands::Host {
   // Whether this is its end of a link that a gateway has for a subscriber.
   static bool is_feed(const Wire& wire);
   bool has_shard_subscriber() const { return executor_.counts().shard_channels > 0; }
+  // The gateway may not have heard yet that the subscription has ended.
+  bool has_shard_feed() const;
   void freeze_until(Instant until);
   void delay_input(Instant until);
   // What it tells gateways and redirects by, which may be old or wrong.

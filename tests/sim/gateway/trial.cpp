@@ -13,13 +13,14 @@ constexpr Duration kLongestHarshFault = 5s;
 class Trial {
  public:
   // A mild seed's faults are far shorter than the gateways' patience, so it allows no error.
-  Trial(Stage& stage, bool at_second_level, bool keeps_order)
+  Trial(Stage& stage, Variant variant)
       : stage_(stage),
+        one_subscriber_(variant.one_subscriber),
         harsh_(stage.random.chance(0.6)),
         latency_(stage.any_scale(50us, 2ms)),
         cluster_(stage, 2 + stage.random.below(2), latency_) {
-    if (at_second_level) cluster_.stay_at_second_level();
-    if (!keeps_order) cluster_.lose_order();
+    if (variant.at_second_level) cluster_.stay_at_second_level();
+    if (!variant.keeps_order) cluster_.lose_order();
     for (std::uint64_t count = 2 + stage.random.below(4); keys_.size() < count;)
       keys_.push_back(fmt::format("{{{}}}", stage.random()));
     for (int i = 0; i < 2; ++i) gateways_.emplace_back(stage, cluster_, latency_, draw_options());
@@ -69,6 +70,7 @@ class Trial {
     options.down_time = options.hold_time;
     if (!harsh_) return options;
     options.hold_time = stage_.any_scale(50ms, 3s);
+    hold_time_ = std::min(hold_time_, options.hold_time);
     options.down_time = stage_.any_scale(1ms, 2s);
     options.doubt_time = stage_.any_scale(20ms, 5s);
     options.max_private_links = random.chance(0.2) ? 2 : 100;
@@ -135,31 +137,43 @@ class Trial {
     return drained_ && gateways_.back().times_taken_in(wire) > gateways_.front().times_taken_in(wire);
   }
 
+  // A gateway closes a client in place of refusing a subscription that has waited for the hold time.
+  bool has_waited_in_vain(const Application& client, const Operation& subscription) const {
+    return harsh_ && subscription.answered_at == kNever &&
+           client.closed_at >= subscription.sent_at + hold_time_;
+  }
+
   // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
-  // failure is no reason, except below protocol level 3.
+  // failure is no reason, except below protocol level 3, or if that node fed it a shard channel.
   void subscribe() {
-    subscribe_to_shard();
+    if (!one_subscriber_) subscribe_to_shard();
     if (subscriber_ != nullptr && subscriber_->connected()) return;
+    const unsigned harm = cluster_.feeds_harmed() + (one_subscriber_ ? cluster_.shard_feeds_crashed() : 0);
     if (subscriber_ != nullptr && !has_skipped_a_message() &&
         !subscriber_is_at_stopped_gateway(*subscriber_) && cluster_.keeps_order() &&
-        cluster_.feeds_harmed() == feeds_harmed_before_)
+        harm == feeds_harmed_before_ && !has_waited_in_vain(*subscriber_, *news_))
       throw Violation{"a subscriber was closed for nothing"};
-    feeds_harmed_before_ = cluster_.feeds_harmed();
+    feeds_harmed_before_ = harm;
     subscriber_ = &add_application(gateways_.front());
     subscriber_->stop();
+    if (one_subscriber_) ask_for_shard_channel(*subscriber_);
     news_ = &subscriber_->send({"SUBSCRIBE", "news"});
   }
 
-  // A shard channel has only its primary, so a crash is a reason too.
   void subscribe_to_shard() {
     if (shard_subscriber_ != nullptr && shard_subscriber_->connected()) return;
-    const unsigned reasons = cluster_.feeds_harmed() + cluster_.crashes();
+    const unsigned reasons = cluster_.feeds_harmed() + cluster_.shard_feeds_crashed();
     if (std::exchange(reasons_before_, reasons) == reasons && shard_subscriber_ != nullptr &&
-        !subscriber_is_at_stopped_gateway(*shard_subscriber_) && cluster_.keeps_order())
+        !subscriber_is_at_stopped_gateway(*shard_subscriber_) && cluster_.keeps_order() &&
+        !has_waited_in_vain(*shard_subscriber_, *subscription_))
       throw Violation{"a subscriber was closed for nothing", "of a shard channel"};
-    shard_subscriber_ = &add_application(gateways_.front());
-    shard_subscriber_->stop();
-    subscription_ = &shard_subscriber_->send({"SSUBSCRIBE", keys_.front()});
+    ask_for_shard_channel(add_application(gateways_.front()));
+  }
+
+  void ask_for_shard_channel(Application& client) {
+    shard_subscriber_ = &client;
+    client.stop();
+    subscription_ = &client.send({"SSUBSCRIBE", keys_.front()});
   }
 
   void replace() {
@@ -208,6 +222,7 @@ class Trial {
   }
 
   Stage& stage_;
+  const bool one_subscriber_;
   const bool harsh_;
   const Duration latency_;
   Cluster cluster_;
@@ -219,6 +234,7 @@ class Trial {
   Application* shard_subscriber_ = nullptr;
   unsigned feeds_harmed_before_ = 0;
   unsigned reasons_before_ = 0;
+  Duration hold_time_ = Duration::max();  // The shorter one, in a harsh seed.
   bool drained_ = false;
   const Operation* subscription_ = nullptr;
   const Operation* news_ = nullptr;
@@ -226,12 +242,12 @@ class Trial {
 
 }  // namespace
 
-Result run_trial(std::uint64_t seed, Detail detail, bool keeps_order, bool replacing) {
+Result run_trial(std::uint64_t seed, Detail detail, Variant variant) {
   Stage stage(seed, detail);
-  Trial trial(stage, keeps_order && seed % 4 == 0, keeps_order);
+  Trial trial(stage, variant);
   Result result;
   try {
-    trial.run(replacing);
+    trial.run(variant.replacing);
   } catch (const Violation& violation) {
     result.violation = violation;
   }

@@ -13,7 +13,13 @@ struct Result {
   std::size_t operations = 0;
 };
 
-Result run_trial(std::uint64_t seed, Detail detail = Detail::kSilent, bool keeps_order = true,
-                 bool replacing = false);
+struct Variant {
+  bool at_second_level = false;
+  bool keeps_order = true;
+  bool replacing = false;
+  bool one_subscriber = false;  // It has both the classic channel and the shard channel.
+};
+
+Result run_trial(std::uint64_t seed, Detail detail, Variant variant);
 
 }  // namespace quorate::sim::gateways
