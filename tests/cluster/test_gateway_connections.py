@@ -48,8 +48,8 @@ def test_a_subscription_that_fails_delivers_no_message(make_cluster):
     with gateway.connect() as client:
         client.send(("SSUBSCRIBE", live, dead))
         wait_until(lambda: publisher.call("SPUBLISH", live, "early") == 1, "half of the subscription")
-        assert client.read().code == "TRYAGAIN"
-        assert client.call("ECHO", "mine") == "mine"
+        with pytest.raises(ConnectionError):
+            client.read()
 
 
 def test_two_users_share_a_script(guarded):

@@ -164,6 +164,17 @@ def test_a_pattern_counts_once_at_however_many_primaries(make_cluster):
         assert client.call("PUBSUB", "NUMPAT").code == "NOPERM"
 
 
+def test_a_client_whose_subscription_no_node_confirms_is_closed(make_cluster):
+    """After an error, ioredis would forget the subscription that it is making again, and stay connected."""
+    cluster = make_cluster(replicas=0)
+    with cluster.add_gateway(hold_time=1).connect() as client:
+        channel = cluster.key(1)
+        wait_until(lambda: client.call("SET", channel, 1) == "OK")
+        cluster.primary(1).kill()
+        with pytest.raises(ConnectionError):
+            client.call("SSUBSCRIBE", channel)
+
+
 @pytest.mark.parametrize("lookout", ["stays", "leaves", "leaves amid the change"])
 def test_wide_patterns_need_no_other_primaries_until_one_has_notifications(make_cluster, lookout):
     cluster = make_cluster(node_timeout="60s")

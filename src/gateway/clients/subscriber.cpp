@@ -285,8 +285,7 @@ bool Subscriber::settle(const Key& key, Entry& entry, Instant now) {
 void Subscriber::place_all(Instant now) {
   const auto is_busy = [&](const auto& feed) { return dialler_.is_busy(feed.first); };
   if (now >= deadline_ && std::ranges::any_of(feeds_, is_busy)) deadline_ = now + dialler_.options.hold_time;
-  if (now >= deadline_)
-    return user_.on_subscribed("TRYAGAIN The gateway reaches no node for the subscription");
+  if (now >= deadline_) return give_up();
   due_ = deadline_;
   awaits_room_at_.clear();
   has_spares_ = false;
@@ -317,6 +316,16 @@ void Subscriber::place_all(Instant now) {
   }
   if (subscribed) user_.on_subscribed("");
   pursue_messages(now);
+}
+
+// A library that subscribes again after a close takes an error for final, and would stay open and deaf once
+// the nodes are back. After another close it tries again.
+void Subscriber::give_up() {
+  const auto lacks_link = [](const auto& each) { return each.second.awaited && each.second.starved; };
+  if (std::ranges::any_of(entries_, lacks_link))
+    return user_.on_subscribed("TRYAGAIN The gateway reaches no node for the subscription");
+  dialler_.warn_seldom("Closed a client, since no node has confirmed its subscription");
+  user_.on_subscription_broken();
 }
 
 void Subscriber::lose(Feed& feed) {

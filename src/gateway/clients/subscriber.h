@@ -192,6 +192,7 @@ class Subscriber {
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();
+  void give_up();
 
   void leave_lookout();
   bool rests(const Key& key) const { return resting_ && key.first == ChannelKind::kEvents; }
