@@ -21,4 +21,7 @@ With every machine's link held to 25 MB/s, the filler got `TRYAGAIN` instead, in
 A story of the burst was tried first. The simulator's TCP keeps one packet in flight on a capped link, so it builds no queue.
 `write-burst` passes without the first fix, so the story puts a delay in the queue's place. That story also showed that clients which write in step ended a surge after 3 s, until the backlog was averaged.
 
+**Two regressions.** A model tester found both. A value of 300 KB twice a second counted as an endless surge, so a slow primary stayed. A surge must now show over a second too (`SurgeTest.ALargeValueNowAndThenIsNone`).
+And one value of 28 MB held a small write until it was refused. Now 64 KiB pass every 100 ms (`HeavyWrites.OneHugeValueDoesNotCloseTheGate`).
+
 **Still open.** A load that fills the link for over 85 s, or grows to that slowly, looks the same as a capped link. Its primary may then hand over (`OpenBugs.ALoadThatFillsItsLinkForMinutesCostsNoPrimary`). A surge with no end would never let a sick primary of a busy, noisy shard be replaced.

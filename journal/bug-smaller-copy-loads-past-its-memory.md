@@ -9,6 +9,8 @@
 **Fix.** `memory::DataCeiling` says in every turn whether the data has passed what the container or machine can hold. A load then pauses, and a follower that is not in sync closes its link. The node reports `too-small`, and counts as stalled, so a spare takes its place.
 Closing the link pins no backlog at the primary, and placement needs no knowledge of memory. Those were the two earlier objections. The ceiling goes by the whole limit and not by the node's share, so that a node never refuses data that would have fitted.
 
-**Cost.** Data that needs over 97% of a node's memory no longer loads, unless `maxmemory` is 0. A shard that waits for that node's log stays down until the node has more memory. With no spare, the node tries a full copy once a minute.
+**A regression.** A model tester filled a shard to `maxmemory 80%` of 256 MiB, and it never loaded again, since the loader's buffers took it past the ceiling. Data within the node's own `maxmemory` now always loads (`test_a_full_node_loads_again_in_the_same_container`).
+
+**Cost.** Data beyond `maxmemory` that needs over 97% of a node's memory no longer loads, unless `maxmemory` is 0. A shard that waits for that node's log stays down until the node has more memory. With no spare, the node tries a full copy once a minute.
 
 **Tests.** `test_a_copy_takes_no_more_data_than_its_memory_holds`, for each of the three sources, and `data_ceiling_test.cpp`. No test has a kernel that enforces the limit, and the machine's ceiling has only the unit test.

@@ -76,7 +76,10 @@ Instant MemoryKeeper::tick(Instant now) {
     const std::size_t slack = keyspace::heap.wasted_bytes();
     parts_.upkeep.hurry(slack > budget_.least() / 2 && budget_.room() < slack + budget_.least());
   }
-  parts_.replica.set_outgrown((budget_.total() != 0 && own_ceiling_.is_passed_by(data)) ||
+  // What this node could itself have let in must load again, though loading needs more memory than serving.
+  const std::uint64_t limit = parts_.settings.maxmemory;
+  const bool allowed = limit == 0 || (limit < whole && std::cmp_less_equal(data, limit + limit / 32));
+  parts_.replica.set_outgrown((!allowed && own_ceiling_.is_passed_by(data)) ||
                               (automatic_ && machines_ceiling_.is_passed_by(data)));
   return budget_.due();
 }

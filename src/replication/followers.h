@@ -90,6 +90,8 @@ class Followers {
   WaitSet wait_set_;
   FollowerLinks links_{context_, wait_set_};
   EvictionPolicy policy_;
+  Offset trickle_to_;
+  Instant trickle_at_{};
   Surge surge_;
   Instant report_surge_at_{};
   CompactionTurns compaction_turns_;

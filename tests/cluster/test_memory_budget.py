@@ -126,3 +126,23 @@ def test_a_copy_takes_no_more_data_than_its_memory_holds(make_cluster, in_contai
     spare = cluster.add_node(rack=replica.rack)
     wait_until(lambda: spare in cluster.copies(), "a spare to take its place", 120)
     cluster.stop([replica])
+
+
+@pytest.mark.slow
+def test_a_full_node_loads_again_in_the_same_container(make_cluster, in_container):
+    cluster = make_cluster(shards=1, replicas=0, start=False, maxmemory="95%")
+    (node,) = cluster.nodes
+    node.wrapper = in_container(TOTAL)
+    cluster.start()
+    cluster.create(1, 0)
+    with node.connect() as client:
+        for batch in range(10_000):
+            if (
+                client.call("MSET", *(word for n in range(2000) for word in (f"{{{batch}}}{n}", "v" * 100)))
+                != "OK"
+            ):
+                break
+    assert batch > 500
+    node.kill()
+    node.start()
+    assert cluster.call("GET", f"{{{batch - 1}}}0") == "v" * 100

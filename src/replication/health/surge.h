@@ -28,10 +28,12 @@ class Surge {
     const bool prompt = on_its_way_ <= recent_ * Seconds(margin).count();
     // A rate becomes usual once it has been carried promptly, so the newest sample does not count yet.
     follow(usual_, recent_, prompt ? kLearnPrompt : goes_on() ? kLearnSurge : kLearnLate);
-    follow(recent_, static_cast<double>(delivered - *before) / passed.count(), kRecent);
+    const double rate = static_cast<double>(delivered - *before) / passed.count();
+    follow(recent_, rate, kRecent);
+    follow(lasting_, rate, kLasting);
   }
 
-  bool goes_on() const { return recent_ > std::max(2 * usual_, kLeastBytesPerSecond); }
+  bool goes_on() const { return std::min(recent_, lasting_) > std::max(2 * usual_, kLeastBytesPerSecond); }
   std::uint64_t delivered_in(Duration time) const {  // At the recent rate.
     return static_cast<std::uint64_t>(recent_ * Seconds(time).count());
   }
@@ -41,6 +43,7 @@ class Surge {
 
   static constexpr double kLeastBytesPerSecond = 500'000;  // A link that less can fill is sick.
   static constexpr Seconds kRecent = 250ms;
+  static constexpr Seconds kLasting = 1s;  // So that a large value now and then is no surge.
   static constexpr Seconds kLearnPrompt = 1s;
   static constexpr Seconds kLearnLate = 10s;
   static constexpr Seconds kLearnSurge = 120s;
@@ -48,7 +51,8 @@ class Surge {
   std::optional<Offset> delivered_;
   double on_its_way_ = 0;
   Instant observed_at_{};
-  double recent_ = 0;  // Both in bytes a second.
+  double recent_ = 0;  // These three are in bytes a second.
+  double lasting_ = 0;
   double usual_ = 0;
 };
 

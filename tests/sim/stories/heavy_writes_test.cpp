@@ -78,6 +78,19 @@ STORY(OpenBugs, ALoadThatFillsItsLinkForMinutesCostsNoPrimary) {
   expect_failure(keeps_its_primary_through_a_burst(120s), "the primary stays");
 }
 
+STORY(HeavyWrites, OneHugeValueDoesNotCloseTheGate) {
+  Story story(with_wide_links(1));
+  const NodeNumber primary = story.primary(0);
+  story.network.impair({primary}, story.all_but({primary}), kNarrow);
+  story.process(primary)->submit({.slot = story.key_of(0), .write = true, .padding = 8 << 20});
+  story.run_for(30ms);
+  const Offset before = story.process(primary)->data().replica().end().offset;
+  story.process(primary)->submit({.slot = story.key_of(0), .write = true});
+  story.run_for(10ms);
+  EXPECT_GT(story.process(primary)->data().replica().end().offset.value, before.value);
+  story.heal();
+}
+
 STORY(HeavyWrites, APrimaryThatFallsSickUnderThemIsStillReplaced) {
   Story story(with_wide_links(1));
   const NodeNumber sick = story.primary(0);

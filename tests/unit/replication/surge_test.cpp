@@ -34,6 +34,13 @@ TEST_F(SurgeTest, ADelayIsNotExplainedByAUsualRateOrALowOne) {
   EXPECT_FALSE(carry(20'000, 100ms, 100ms));
 }
 
+TEST_F(SurgeTest, ALargeValueNowAndThenIsNone) {
+  for (int values = 0; values < 40; ++values) {
+    EXPECT_FALSE(carry(12'000, values < 20 ? 0ms : 60ms, 25ms) && values >= 20) << values;
+    carry(0, 0ms, 475ms);
+  }
+}
+
 TEST_F(SurgeTest, NoSurgeLastsForEver) { EXPECT_FALSE(carry(20'000, 100ms, 90s)); }
 
 }  // namespace
