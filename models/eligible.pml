@@ -66,11 +66,11 @@ inline choose(leader, term, members) {
 #ifndef BREAK_S18_ENDS
   if :: COUNT(members) >= 2 -> i = 0 :: else fi;
 #endif
-  /* An heir lists the others only if it was in sync, and is still running. */
-  if :: term != NOW.tenure -> i = (running && IN(leader, NOW.sync) -> i & NOW.sync : 0) :: else fi;
+  /* Some heirs list the copies that were in sync, and some list none. */
+  if :: term != NOW.tenure -> i = (lists -> i & NOW.sync : 0) :: else fi;
   CHECK(a_copy_may_lead, term != NOW.tenure || COUNT(members | i) >= 2);
   rec[newest + 1].primary = leader; rec[newest + 1].tenure = term; rec[newest + 1].sync = members;
-  rec[newest + 1].floor = (i == 0 -> 0 : (NOW.eligible == 0 -> visible[SHOWN_BY(term)] : NOW.floor));
+  rec[newest + 1].floor = (i == 0 -> 0 : (NOW.eligible == 0 || term != NOW.tenure -> visible[SHOWN_BY(term)] : NOW.floor));
   rec[newest + 1].eligible = i; newest++; i = 0;
   printf("> record %d: primary %d, in sync %d, eligible %d\n", newest, leader, NOW.sync, NOW.eligible)
 }
@@ -128,7 +128,7 @@ inline lead(r) {
 
 proctype Copy(byte me) {
   byte k;
-  bool running;
+  bool lists;
   do
   :: d_step { LEADS && !ALONE(MINE) && writes < WRITES; has[me] = has[me] | BIT(writes); writes++;
               stream[MINE.tenure] = has[me] }
@@ -148,11 +148,11 @@ proctype Copy(byte me) {
   :: atomic {
        !cold && NOW.primary != me && (IN(me, NOW.sync) || ELIGIBLE(NOW)) && newest < RECORDS - 1;
        if :: k = BIT(me) :: k = (NOW.sync & ~BIT(NOW.primary)) | BIT(me) fi;
-       if :: running = true :: skip fi;
+       if :: lists = true :: skip fi;
        d_step {
          CHECK(no_lost_write, SUB(shown, has[me]));
          stream[newest + 1] = has[me]; visible[newest + 1] = has[me]; follows[me] = newest + 1;
-         choose(me, newest + 1, k); k = 0; running = false; known[me] = newest; unsettled = unsettled & ~BIT(me)
+         choose(me, newest + 1, k); k = 0; lists = false; known[me] = newest; unsettled = unsettled & ~BIT(me)
        }
      }
   :: d_step {                   /* it cuts its log back to what the lone primary inherited */

@@ -87,6 +87,8 @@ struct View {
   bool fourth_level = false;         // Every node stops a shard that is exposed (F6).
   // While the shard has no live copy: this one is eligible, once it has cut its log back to here (S18).
   std::optional<Position> cut_at;
+  Offset
+      shown;  // The primary was free to show the stream up to here when it was left alone. Zero if unknown.
 
   bool lacks_full_copies() const { return in_sync.size() < min_copies; }
   bool takes_writes() const { return !lacks_full_copies() || logger; }

@@ -122,6 +122,8 @@ class Copy {
   void set_alone(bool alone, bool contested);
   // Where its lone writes would begin, were it left alone now.
   Offset lone_from() const { return std::max(stream_.commit, received_); }
+  // An earlier copy on this node showed that much, and a power cut may have taken its mark of that.
+  void note_shown(Offset shown) { received_ = std::max(received_, std::min(shown, end())); }
   // For a contested primary's further entries. False if they touch no key.
   bool add_lone_writes(std::string_view entries);
   // For a lone primary, before any reply leaves. After a restart it withholds the keys beyond its commit

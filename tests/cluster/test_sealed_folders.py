@@ -199,6 +199,25 @@ def test_a_single_node_comes_back_from_a_power_cut(make_cluster, owner_changes):
     assert len(list(cluster.nodes[0].dir.glob("stamp-*"))) <= 2
 
 
+@pytest.mark.parametrize("torn", [True, False])
+def test_an_only_copy_whose_log_ends_badly_waits_for_an_operator(make_cluster, torn):
+    cluster = make_cluster(shards=1, replicas=0, hold_time="10ms")
+    (node,) = cluster.nodes
+    set_all(cluster, ["key"], "acknowledged")
+    wait_for_beats(cluster)
+    wait_for_beats(cluster)
+    cut_power(cluster)
+    (log,) = (path for path in node.dir.glob("log*") if b"acknowledged" in path.read_bytes())
+    held, page = log.read_bytes(), 4096
+    with log.open("r+b") as file:
+        file.seek(-(-len(held.rstrip(b"\0")) // page) * page if torn else held.index(b"acknowledged"))
+        file.write(b"torn" * 128 if torn else b"?")
+    node.start()
+    assert_refused([node], ["key"], "see quorate recover" if torn else "its only log is damaged")
+    assert "from older folders" not in cluster.run("recover", node.address, "--yes").stdout
+    assert cluster.call("GET", "key") == ("acknowledged" if torn else None)
+
+
 def test_a_folder_that_was_copied_before_its_first_beat_is_known_as_a_copy(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     (node,) = cluster.nodes

@@ -8,12 +8,14 @@ import re
 import shutil
 import socket
 import struct
+import subprocess
 import tarfile
 import time
 from pathlib import Path
 
 import pytest
 from harness import QUORATE, wait_until
+from harness.network import cut, in_group, private_network
 from message_traffic import MessageTraffic
 
 EARLIER = os.environ.get("QUORATE_EARLIER")
@@ -296,3 +298,26 @@ def test_a_gateways_links_take_up_the_new_level(cluster):
         assert client.call("CONFIG", "SET", "maxmemory", "1mb") == "OK"
         wait_until(lambda: "OOM" in str(client.call("SET", f"{key}log", 1)), "a full shard")
         wait_until(lambda: str(client.pipeline(charge)[-1]).startswith("INDOUBT"), "doubt of the repeat", 30)
+
+
+def test_recover_goes_back_to_a_half_upgraded_side_or_says_to_upgrade(make_cluster):
+    with private_network():
+        cluster = make_cluster(shards=1, start=False)
+        survivor, *others = cluster.nodes
+        for node, program in zip(cluster.nodes, (NEW, NEW, OLD), strict=True):
+            node.program, node.wrapper = program, in_group(node.port)
+        cluster.start()
+        cluster.create(1, 2)
+
+        def recover(node, gone):
+            done = cluster.run("recover", node.address, "--yes", *cluster.gone(gone), check=False)
+            return done.stdout + done.stderr
+
+        cut([survivor], others)
+        wait_until(lambda: "The roll is recovered" in recover(survivor, others))
+        subprocess.run(["nft", "flush ruleset"], check=True)
+        wait_until(lambda: all("without this node" in str(node.call("GET", "trip")) for node in others))
+        survivor.kill()
+        wait_until(
+            lambda: re.search("The roll is recovered|upgrade this side", recover(others[0], [survivor]))
+        )

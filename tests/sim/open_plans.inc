@@ -1,6 +1,4 @@
 // Plans that show an open bug, each after the violation that it may end in. Once fixed, they go to failed_plans.inc.
-// A folder that was put back catches up, and is admitted before it is sealed again. Its shard later needs `recover`.
-{"after RECOVER, a shard stays down", "seed=100001045 mix=restarts scenario=faults shards=2 replicas=1 spares=2 racks=4 node_timeout=50ms slow_margin=2ms perturbation=2977401146613547787 timers_in_place=1 rebuilds_per_host=1 frame_bytes=100 unconfirmed_bytes=2000 compact_after_bytes=1000 small_block_bytes=0 unsynced_bytes=200 queued_piece_bytes=500 latency=30us first_retransmit=200ms thread_lag=4ms link_window=200 spells=6 fault_gap=758804us longest_fault=20000ms faults=censor:5,change_ack_after:2,crash_loop:3,cut_power:2,degrade_network:1,drain:1,forget:3,hand_over:2,kill:5,kill_during_disk_work:1,partition:3,pause:2,readdress:2,reshard:3,restart_all:6,spoil_folder:6,terminate:2,trouble_disk:3"},
 // With tiny buffers, a primary with a slow disk stays.
 {"latency does not recover", "seed=382 scenario=sickness spares=2 racks=5 frame_bytes=100 unconfirmed_bytes=100 backlog_bytes=4000 compact_after_bytes=5000 ring_bytes=8192 queued_piece_bytes=50"},
 {"latency does not recover", "seed=1158 scenario=sickness nodes_per_host=2 rounds_in_flight=1 frame_bytes=100 unconfirmed_bytes=100 backlog_bytes=4000 compact_after_bytes=20000 unsynced_bytes=200 first_retransmit=200ms queue_stall=40ms"},
@@ -15,5 +13,3 @@
 {"latency does not recover", "seed=800000799 scenario=sickness shards=5 nodes_per_host=2 node_timeout=400ms evict_after=1000ms slow_margin=2ms replace_after=1000ms perturbation=1152433321205194898 backlog_bytes=4000 compact_after_bytes=1048576 small_block_bytes=0 unsynced_bytes=2000 queued_piece_bytes=50 latency=1ms first_retransmit=200ms queue_stall=2ms link_window=200"},
 // A replica whose link flaps stays, soon after the other replica's did.
 {"latency does not recover", "seed=10581 scenario=sickness shards=1 first_retransmit=200ms"},
-// On a full network, a take-over is chosen after its candidate has been killed and has restarted.
-{"a shard stays down", "seed=9822000178 mix=congestion scenario=faults shards=4 spares=2 nodes_per_host=2 followed=true node_timeout=2000ms evict_after=1000ms slow_margin=2ms replace_after=1000ms rebalance_after=3000ms perturbation=9421585486527469692 timers_in_place=1 rebuilds_per_host=1 large_roll=0 fault_gap=7243498us longest_fault=20000ms aims=true faults=cold_start:1,congest:6,forget:1,kill:5,readdress:1,skew_clock:1,terminate:2"},

@@ -90,7 +90,11 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   for (const RevivalPlan& plan : dead) await_verdicts(plan.record->shard());
   const SilentNodes silent(map_, call_.present(), scope.gone);
   const SilentNodes::Nodes side = lost ? silent.side_of_cluster() : find_sides(silent, dead);
-  const std::string refusal = silent.refusal(side);
+  std::string refusal = silent.refusal(side);
+  const auto is_too_old = [](const NodeEntry* node) { return node->highest_level < kThirdProtocolLevel; };
+  if (!refusal.empty() && !call_.left_out().empty() && std::ranges::any_of(side, is_too_old))
+    refusal.insert(0,
+                   "a node of release 0.2.1 that was left out cannot answer, so upgrade this side first; ");
 
   std::string roll = describe_seats();
   std::map<ShardId, Record> records;

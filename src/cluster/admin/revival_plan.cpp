@@ -256,7 +256,7 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
   }
   if (const Position committed = known_committed(map_, record);
       committed > holding_of(plan.choice).position) {
-    damage += fmt::format(". The folders are older ones: the shard had reached offset {} of tenure {}",
+    damage += fmt::format(". The folders are older or damaged: the shard had reached offset {} of tenure {}",
                           committed.offset.value, committed.tenure.value);
   } else if (damage.empty() && record.find(plan.choice->id) && has_only_doubted_logs(map_, record) &&
              out_of_reach_of(record).empty()) {

@@ -129,7 +129,11 @@ void Renewer::start_afresh(Renewal& renewal) const {
                       });
   const auto number_after =
       map_.level() >= kThirdProtocolLevel && !proved ? number_for_unproved_renewal : number_for_cold_renewal;
-  renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
+  // Hosts often boot with their clocks in local time, and a later recovery must pass these numbers (D3).
+  constexpr std::uint64_t kMillisPerDay = 86'400'000;
+  const std::uint64_t lag = renewal.sound && !map_.roll().survivors ? kMillisPerDay : 0;
+  const std::uint64_t unix_ms = log_.unix_ms() - std::min(lag, log_.unix_ms());
+  renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, unix_ms, random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);

@@ -287,6 +287,7 @@ void Assignment::order_view(const Record& record) {
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
   if (record.logger) view.logger = {record.logger->copy, record.logger->node};
   view.anchor = record.anchor;
+  if (record.shown) view.shown = record.shown->offset;
   if (const NodeEntry* source = tail_to_splice(map_, record, map_.self());
       source && !may_lead(map_, record, map_.self()))
     view.splice = {source->tail->id, source->address};

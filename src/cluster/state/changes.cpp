@@ -119,7 +119,7 @@ void list_eligible(const Map& map, Change& change, const Record& base) {
   std::vector<Member>& eligible = change.record.eligible;
   if (change.record.in_sync.size() >= map.min_copies()) {
     if (!QUORATE_BROKEN("S18_ends")) eligible.clear();
-  } else if (base.in_sync.size() > 1) {
+  } else if (base.in_sync.size() > 1 || base.tenure != change.record.tenure) {
     eligible = base.in_sync;
     std::erase_if(eligible, [&](const Member& member) { return change.record.find(member.node); });
     eligible.resize(std::min<std::size_t>(eligible.size(), kMaxReplicas));
@@ -298,9 +298,13 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
   }
   QUORATE_PROBE("take_over_from_disk");
   const bool live = !self.idle_data || self.idle_data->log_proofs.empty();
-  return new_tenure(
+  Change change = new_tenure(
       map, base, self, epoch,
       fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", in_words(lead->proof)));
+  // This node may restart and follow the old primary before the claim is chosen, and then has no proof.
+  if (lead->proof == Proof::kEligible && map.level() >= kFourthProtocolLevel)
+    list_eligible(map, change, base);
+  return change;
 }
 
 std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,

@@ -50,6 +50,12 @@ std::string advice_without_proof(const Map& map, const Record& record) {
              : "";
 }
 
+bool has_one_frayed_log(const Map& map, const Record& record) {
+  const NodeEntry* only = record.in_sync.size() == 1 ? map.node(record.primary().node) : nullptr;
+  return only && only->idle_data &&
+         std::ranges::any_of(only->idle_data->log_proofs, &replication::LogProof::frayed);
+}
+
 std::string why_down(const Map& map, const Record& record, const NeedsOperator& need) {
   using enum NeedsOperator::Reason;
   switch (need.reason) {
@@ -66,6 +72,10 @@ std::string why_down(const Map& map, const Record& record, const NeedsOperator& 
           "latest folders back, or see quorate recover",
           rival_for_slots(map, record)->shard().value);
     case kOlderFolders:
+      if (has_one_frayed_log(map, record)) {
+        return "the end of its only log is damaged, and had acknowledged writes; check that disk, and see "
+               "quorate recover, which loses them";
+      }
       return "it has come back from older folders, so no copy can prove that it holds every acknowledged "
              "write; "
              "start a node that has the latest folder, or see quorate recover, which loses the later writes";

@@ -101,10 +101,3 @@ def fill(port, megabytes, prefix="filler"):
     for i in range(megabytes):
         assert set(c.pipeline([("SET", f"{prefix}:{i}:{j}", os.urandom(32768)) for j in range(32)])) == {"OK"}
     c.close()
-
-
-def logger_of(primary):
-    """The port of the logger of the shard that this node leads."""
-    s = status(primary)
-    named = next((shard["logger"] for shard in s["shards"] if shard["primary"] == s["self"]), None)
-    return next((int(n["address"].split(":")[1]) for n in s["nodes"] if n["id"] == named), None)

@@ -171,6 +171,49 @@ STORY(LoneCopy, CopiesThatWereLostTogetherSucceedTheirLoneHeir) {
   }
 }
 
+STORY(LoneCopy, SucceedsAnHeirThatRestartedAndFollowedItBeforeItsClaimWasKnown) {
+  Story story({.shards = 5});
+  const Nodes copies = keep_the_primary_alone(story);
+  NodeNumber heir = kNobody;
+  story.drop<cluster::Accepted>([&](NodeNumber, NodeNumber to, const auto&) {
+    if (to == copies[1] || to == copies[2]) heir = to;
+    return to == heir;
+  });
+  wake(story, {copies[1], copies[2]});
+  ASSERT_TRUE(story.run_until([&] { return heir != kNobody; }, 10s, 100us));
+  story.network.mend_all();
+  lend_no_copies(story);
+  const auto no_ballots =
+      story.network.impair(story.all(), story.all(), {Story::kinds<cluster::Prepare, cluster::PreVote>()});
+  story.kill(heir);
+  story.start(heir);
+  story.run_for(1s);
+  story.filter = nullptr;
+  story.network.mend(no_ballots);
+  EXPECT_LT(story.outage(), 10);
+  story.heal();
+}
+
+STORY(LoneCopy, AnHeirStillShowsWhatItInheritedAfterAPowerCut) {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  story.kill(copies[1]);
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(1ms);
+  story.kill(copies[0]);
+  story.await("take-over", copies[2]);
+  story.run_for(10ms);
+  ASSERT_EQ(story.read(copies[2], 0), Outcome::kDone);
+  story.cut_power(copies[2]);
+  story.start(copies[2]);
+  story.await("take-over", copies[2]);
+  story.run_for(200ms);
+  EXPECT_EQ(story.read(copies[2], 0), Outcome::kDone);
+}
+
 STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
   Story story({.shards = 5});
   const Nodes copies = keep_the_primary_alone(story);

@@ -573,6 +573,19 @@ STORY(SealedFolders, EpochsRiseThoughSnapshotsAreRecoveredWithoutTheIntactCopy) 
   EXPECT_GT(story.process(0)->agent().map().epoch(ShardId(0)), before);
 }
 
+STORY(SealedFolders, EpochsOfARestartWithASilentNodeLeaveRoomForAFastClock) {
+  Story story(with_right_clocks(impatient({.shards = 1, .spares = 1})));
+  const Nodes copies = story.copies(0);
+  story.run_for(7s);
+  for (int life = 0; life < 2; ++life) {
+    power_off(story, story.all());
+    power_on(story, copies);
+    ASSERT_LT(story.outage(), 10);
+    story.run_for(3s);
+  }
+  EXPECT_LT(10ms * cluster::ballot_number_of(story.record(0).epoch), story.plan.began - 14h);
+}
+
 STORY(SealedFolders, ALogThatIsPutBackByItselfIsDoubted) {
   Story story(impatient({.shards = 5}));
   const Nodes copies = story.copies(0), older{copies[1], copies[2]};
