@@ -257,7 +257,7 @@ def secured(make_cluster, folder):
 def assert_untroubled(cluster, traffic):
     """Nothing was refused or failed, and a node that starts from the new files is let in."""
     traffic.wait_served()
-    assert traffic.finish()["errors"] == 0
+    assert traffic.finish()["errors_by_cause"] == {}
     for node in cluster.nodes:
         assert "Refused a link" not in node.log()
         assert "does not have its cluster secret" not in node.log()
@@ -301,7 +301,7 @@ def test_the_password_rotates_under_load(secured, load, folder):
     cluster.password = "new password"
     cluster.run("reload", cluster.address)
     assert all(logs_in(node, "default", "old password") for node in cluster.nodes)
-    assert traffic.finish()["errors"] == 0
+    assert traffic.finish()["errors_by_cause"] == {}
     traffic = load(cluster)  # The application now has the new password.
     cluster.run("user", cluster.address, "default", "--reset")
     assert not any(logs_in(node, "default", "old password") for node in cluster.nodes)
