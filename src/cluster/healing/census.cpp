@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "cluster/state/sidelining.h"
+
 namespace quorate::cluster {
 namespace {
 
@@ -25,6 +27,13 @@ void note_waits_for_zones(const Map& map, std::map<ShardId, Census::Shard>& shar
         shard.holders.size() + awaited[id].size() >= map.copies())
       shard.awaited_zone = awaited[id].front()->zone;
   }
+}
+
+// A primary that gave way because its replicas did not answer may be cut from its heir too. While the shard
+// refuses writes, another node is therefore tried at once.
+bool may_be_cut_from_its_heir(const Map& map, const NodeEntry& node, const Census::Shard& shard) {
+  const Sidelined* slow = shard.in_sync < map.min_copies() ? sidelined(map, node) : nullptr;
+  return slow != nullptr && slow->led && slow->symptom == replication::Symptom::kNoAnswers;
 }
 
 }  // namespace
@@ -62,7 +71,8 @@ Census::Census(const Map& map) : spread(map.nodes(), map.copies()) {
     const Record* wished = node.shard ? map.record(*node.shard) : nullptr;
     if (node.shard && !(wished && wished->retired())) {
       Shard& shard = shards[*node.shard];
-      const bool stalled = node.stalled && shard.led && !shard.synced(&node);
+      const bool stalled =
+          (node.stalled || may_be_cut_from_its_heir(map, node, shard)) && shard.led && !shard.synced(&node);
       (stalled ? shard.stalled : shard.holders).push_back(&node);
     } else if (const auto dead = bereaved.find(node.id); dead != bereaved.end()) {
       shards[dead->second].holders.push_back(&node);

@@ -132,6 +132,20 @@ STORY(Zones, EvenlySpreadVotersOutliveAZoneAndOneMoreNode) {
   }
 }
 
+// The heir cannot reach the other replica, and gives way to it.
+STORY(Zones, AShardFailsOverThoughItsReplicasZonesAreCutApart) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Plan plan = in_zones(6, 6);
+    plan.seed = seed;
+    Region region(plan);
+    const Nodes copies = region.copies(0);
+    region.network.impair(region.zone(region.zone_of(copies[1])), region.zone(region.zone_of(copies[2])), {});
+    region.run_for(3s);
+    region.kill(copies[0]);
+    EXPECT_LT(region.outage(region.record(0).slots), 5) << seed;
+  }
+}
+
 STORY(Zones, ASlowCopyIsReplacedWithinItsZone) {
   Region region(in_zones(6, 3));
   const NodeNumber slow = region.candidate(0);
