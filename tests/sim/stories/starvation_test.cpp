@@ -73,5 +73,26 @@ STORY(Starvation, AHostKeepsToItsBudgetThoughAllItsShardsLosePackets) {
   EXPECT_LT(std::ranges::max(sent | std::views::values) / 3, cluster::HostBudget::kDatagramsPerSecond);
 }
 
+STORY(Starvation, ANodeSpendsItsShareOfTheBudgetAndNoMoreThanItSaved) {
+  Story story({.shards = 30,
+               .nodes_per_host = 30,
+               .keys_per_shard = 1,
+               .command_gap = 5ms,
+               .first_retransmit = 200ms});
+  story.network.impair(story.all(), story.all(), {.loss = 0.03}, true);
+  story.run_for(2s);
+  std::map<NodeNumber, unsigned> sent;
+  story.drop<cluster::Echo>([&](NodeNumber from, NodeNumber, const cluster::Echo& echo) {
+    sent[from] += !echo.answer;
+    return false;
+  });
+  constexpr Duration kSpan = 6s;
+  story.run_for(kSpan);
+  const unsigned share = cluster::HostBudget::kDatagramsPerSecond / 30;
+  const unsigned most = std::ranges::max(sent | std::views::values);
+  EXPECT_GT(most, share);
+  EXPECT_LE(most, share * ((kSpan + cluster::HostBudget::kSavedUp) / 1s));
+}
+
 }  // namespace
 }  // namespace quorate::sim
