@@ -146,6 +146,14 @@ STORY(Zones, AShardFailsOverThoughItsReplicasZonesAreCutApart) {
   }
 }
 
+STORY(Zones, TheVotersOutliveAllSpares) {
+  Region region(in_zones(1, 6));
+  region.lose(region.all_but(region.copies(0)), Loss::kKill);
+  region.run_for(5s);
+  region.kill(region.primary(0));
+  EXPECT_LT(region.outage(), 1);
+}
+
 STORY(Zones, ASlowCopyIsReplacedWithinItsZone) {
   Region region(in_zones(6, 3));
   const NodeNumber slow = region.candidate(0);
