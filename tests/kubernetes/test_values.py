@@ -1,11 +1,14 @@
 """What the chart renders, and what it refuses. These need no API server."""
 
+import os
 import re
+import subprocess
+from pathlib import Path
 
 import pytest
 import yaml
 from control_plane import CHART, helm
-from harness import quorate
+from harness import QUORATE, quorate
 
 
 def render(folder, **values):
@@ -64,3 +67,12 @@ def test_a_large_cluster_gets_every_node_and_its_settings_as_written(folder):
     assert len({word for word in container(rendered["Job"])["args"] if word.endswith(":7000")}) == 549
     wanted = {"--maxclients=2000000", "--log-first=no", "--gather-time=0", "--evictable-keys=$$(POD) b:*"}
     assert wanted <= set(container(rendered["StatefulSet"])["args"])
+
+
+def test_the_guard_takes_no_word_of_a_node_that_is_in_no_cluster(make_cluster):
+    cluster = make_cluster(1, 0, start=False)
+    cluster.start()
+    env = {"PATH": f"{Path(QUORATE).parent}:{os.environ['PATH']}"}
+    guard = ["sh", CHART / "files/guard.sh", cluster.nodes[0].address, "0"]
+    done = subprocess.run(guard, env=env, capture_output=True, text=True)
+    assert done.returncode == 1 and "cannot say which nodes it needs" in done.stderr

@@ -4,8 +4,10 @@
 set -eu
 
 # The tool exits with 3 if the cluster has a problem, which the change may be meant to mend.
-status=$(quorate status "$1" --json) || [ $? = 3 ] || {
-  echo "The cluster cannot say which nodes it needs. To go on anyway, give helm --no-hooks." >&2
+status=$(quorate status "$1" --json) || [ $? = 3 ] || status={}
+# A new pod that has not joined yet knows of no node.
+printf %s "$status" | jq -e '.nodes | length > 0' >/dev/null || {
+  echo "The cluster cannot say which nodes it needs. Try again, or give helm --no-hooks to go on anyway." >&2
   exit 1
 }
 needed=$(printf %s "$status" | jq -r --argjson count "$2" '
