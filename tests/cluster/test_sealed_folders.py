@@ -199,6 +199,22 @@ def test_a_single_node_comes_back_from_a_power_cut(make_cluster, owner_changes):
     assert len(list(cluster.nodes[0].dir.glob("stamp-*"))) <= 2
 
 
+def test_a_single_node_that_is_overwritten_without_its_times_serves_nothing(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, hold_time="10ms")
+    (node,) = cluster.nodes
+    set_all(cluster, ["key"], "old")
+    wait_for_beats(cluster)
+    copy = shutil.copytree(node.dir, f"{node.dir}-copy")
+    set_all(cluster, ["key"], "new")
+    wait_for_beats(cluster)
+    cut_power(cluster)
+    for name in set(os.listdir(node.dir)) - set(os.listdir(copy)):
+        (node.dir / name).unlink()
+    subprocess.run(["cp", "-r", f"{copy}/.", node.dir], check=True)
+    node.start()
+    assert_refused([node], ["key"], "quorate recover")
+
+
 @pytest.mark.parametrize("torn", [True, False])
 def test_an_only_copy_whose_log_ends_badly_waits_for_an_operator(make_cluster, torn):
     cluster = make_cluster(shards=1, replicas=0, hold_time="10ms")

@@ -156,8 +156,11 @@ cluster::FoundSeal SealFile::load() {
   const bool older_votes = votes_.generation() != 0 && votes_.generation() < seal->votes_generation;
   const std::optional<SealedFile> trace = last_trace(*seal, folder_);
   const bool put_back = older_votes || (trace && belies(*trace, *seal, file_.generation()));
-  return {put_back ? SealMatch::kNo : compare_with_files(*seal, folder_), seal->state,
-          trace && trace->identity.born_ns != 0};
+  // A trace exposes only a program that restores times. Any other changes the stamp's, which chown does not.
+  const std::optional<SealedFile> stamp = look_at(folder_, stamp_);
+  const bool traced =
+      trace && trace->identity.born_ns != 0 && stamp && stamp->modified_ns == seal->stamp.modified_ns;
+  return {put_back ? SealMatch::kNo : compare_with_files(*seal, folder_), seal->state, traced};
 }
 
 // On a full disk the last run's stamp must do.
