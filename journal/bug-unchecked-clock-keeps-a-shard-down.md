@@ -14,3 +14,5 @@ Three tests in `tests/cluster/test_clocks.py` show all but the second case.
 **What stays.** In the first two cases, deadlines are refused until the time is known. [No reading is good to a second](bug-long-round-trip.md) on such a network, and two hosts of four that agree may share one bad time server.
 
 **Cost.** Meanwhile `TIME` and new stream ids follow the node's best guess.
+
+**What failed on the way.** A model tester found that the feed dated writes by the disputed guess, so `restore --until` included later ones. A shard whose log says that it is followed waits for the time again (`test_a_followed_shard_dates_no_write_by_a_disputed_clock`).

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import Error, wait_until
+from moments import Following
 
 HOUR = 3600
 HOLD = 1800
@@ -550,6 +551,25 @@ def test_hosts_that_restart_and_disagree_serve_keys_with_no_deadline(with_clocks
     for node in copies:
         clocks.set(node.rack, 0)
     check()
+
+
+def test_a_followed_shard_dates_no_write_by_a_disputed_clock(with_clocks, folder):
+    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd", hold_time="10ms")
+    copies = cluster.copies()
+    with Following(cluster, folder / "backup") as following:
+        following.wait_saved()
+        assert cluster.call("SET", "plain", "kept") == "OK"
+    wait_until(lambda: all((node.dir / "time").exists() for node in copies), "the clocks to agree")
+    cluster.kill()
+    for node, seconds in zip(copies, (60, 120, 120), strict=True):
+        clocks.set(node.rack, seconds)
+    cluster.start(copies)
+    wait_until(lambda: all("refuses deadlines" in node.log() for node in copies), "a dispute")
+    time.sleep(2)
+    assert all(isinstance(node.call("SET", "plain", "misdated"), Error) for node in copies)
+    for node in copies:
+        clocks.set(node.rack, 0)
+    assert cluster.call("GET", "plain") == "kept"
 
 
 def test_new_hosts_outvote_the_clock_of_a_recovery(with_clocks):

@@ -500,6 +500,17 @@ STORY(SealedFolders, AFolderThatWasPutBackIsAdmittedOnlyOnceItsSealKnowsTheNewCo
   story.heal();
 }
 
+STORY(SealedFolders, OnlyTheSettingDoesWithoutACopyThatIsStillLoading) {
+  for (const bool without_silent : {false, true}) {
+    Story story(impatient({.shards = 5}, without_silent));
+    const Nodes copies = story.copies(0);
+    power_off(story, copies);
+    power_on(story, copies);
+    story.process(copies[2])->pause(Process::Part::kLog);
+    EXPECT_EQ(story.outage(story.record(0).slots) < 5, without_silent);
+  }
+}
+
 STORY(SealedFolders, OneMovedFolderNeedsNoOperator) {
   for (const unsigned shards : {1, 3}) {
     Story story({.shards = shards});
