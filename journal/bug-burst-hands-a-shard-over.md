@@ -24,4 +24,6 @@ A story of the burst was tried first. The simulator's TCP keeps one packet in fl
 **Two regressions.** A model tester found both. A value of 300 KB twice a second counted as an endless surge, so a slow primary stayed. A surge must now show over a second too (`SurgeTest.ALargeValueNowAndThenIsNone`).
 And one value of 28 MB held a small write until it was refused. Now 64 KiB pass every 100 ms (`HeavyWrites.OneHugeValueDoesNotCloseTheGate`).
 
+The shorter rounds also let the primary compare its replicas during a burst, and it dropped the one that got less of its link, in five runs of six. No replica is now dropped for late answers during a surge (`HeavyWrites.AReplicaThatGetsLessOfTheLinkInABurstStays`). So a replica that falls sick then stays longer too.
+
 **Still open.** A load that fills the link for over 85 s, or grows to that slowly, looks the same as a capped link. Its primary may then hand over (`OpenBugs.ALoadThatFillsItsLinkForMinutesCostsNoPrimary`). A surge with no end would never let a sick primary of a busy, noisy shard be replaced.

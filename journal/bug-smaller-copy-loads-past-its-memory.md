@@ -14,3 +14,5 @@ Closing the link pins no backlog at the primary, and placement needs no knowledg
 **Cost.** Data beyond `maxmemory` that needs over 97% of a node's memory no longer loads, unless `maxmemory` is 0. A shard that waits for that node's log stays down until the node has more memory. With no spare, the node tries a full copy once a minute.
 
 **Tests.** `test_a_copy_takes_no_more_data_than_its_memory_holds`, for each of the three sources, and `data_ceiling_test.cpp`. No test has a kernel that enforces the limit, and the machine's ceiling has only the unit test.
+
+**Still open.** A model tester found that a paused load never gives its folder up, even once the shard's data would fit (`memory_paused_load_outlasts_its_data`). After a power cut, the shard and `recover` also wait for that node. No fix was tried.

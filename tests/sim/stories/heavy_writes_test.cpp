@@ -78,6 +78,15 @@ STORY(OpenBugs, ALoadThatFillsItsLinkForMinutesCostsNoPrimary) {
   expect_failure(keeps_its_primary_through_a_burst(120s), "the primary stays");
 }
 
+STORY(HeavyWrites, AReplicaThatGetsLessOfTheLinkInABurstStays) {
+  Story story(with_wide_links(1));
+  story.run_for(3s);
+  story.network.impair({story.primary(0)}, {story.candidate(0)},
+                       {.packets = kLinkPackets, .loss = 0, .least_delay = 20ms}, true);
+  EXPECT_FALSE(Writers(story, 0).write_until([&] { return story.events("evict") > 0; }, 5s));
+  story.heal();
+}
+
 STORY(HeavyWrites, OneHugeValueDoesNotCloseTheGate) {
   Story story(with_wide_links(1));
   const NodeNumber primary = story.primary(0);
