@@ -27,3 +27,7 @@ And one value of 28 MB held a small write until it was refused. Now 64 KiB pass 
 The shorter rounds also let the primary compare its replicas during a burst, and it dropped the one that got less of its link, in five runs of six. No replica is now dropped for late answers during a surge (`HeavyWrites.AReplicaThatGetsLessOfTheLinkInABurstStays`). So a replica that falls sick then stays longer too.
 
 **Still open.** A load that fills the link for over 85 s, or grows to that slowly, looks the same as a capped link. Its primary may then hand over (`OpenBugs.ALoadThatFillsItsLinkForMinutesCostsNoPrimary`). A surge with no end would never let a sick primary of a busy, noisy shard be replaced.
+
+Part of the first regression is open too. A slow primary stays while a client writes a megabyte or more every second or two (`slow_primary_stays_beside_large_values`).
+Taking each peak that was carried promptly for usual cured that for 1 MB a second, but not for 4 MB every two, and a burst dropped a healthy replica again in two runs of two. It was taken back.
+The surge stays, since the old bug took only plain use, and this one takes a sick link as well.
