@@ -8,7 +8,7 @@ import os
 import threading
 import time
 
-from kit import CONTROL, Fleet, end, reply, shards, until
+from kit import CONTROL, Fleet, end, reply, shards, tool, until
 
 NODES, sick = [9000, 9001, 9002], set()
 SIZE, EVERY, WATCH = 4_000_000, 2, 15
@@ -60,7 +60,7 @@ with Fleet() as f:
     for p in NODES:
         f.flags = ["--announce-bus", p + 20000]
         f.start([p])
-    f.create(NODES)
+    assert tool("create", *(f"127.0.0.1:{p}" for p in NODES))[0] == 0
     took = []
 
     def write(key, size, pause):
