@@ -77,6 +77,23 @@ def test_a_user_who_loses_eval_is_never_told_that_its_evalsha_is_forbidden(make_
         assert client.call("EVALSHA", SHA, 1, cluster.key(2)).code == "NOSCRIPT"
 
 
+def test_a_user_who_is_denied_a_call_by_hash_is_refused_at_every_shard(make_cluster):
+    cluster = make_cluster(replicas=0)
+    gateway = cluster.add_gateway()
+    for denied, allowed in itertools.permutations(["evalsha", "evalsha_ro"]):
+        for node in cluster.nodes:
+            assert node.call("ACL", "SETUSER", denied, "on", ">t", "~*", "+@all", f"-{denied}") == "OK"
+        body = f"return '{denied}'"
+        sha = hashlib.sha1(body.encode()).hexdigest()
+        with gateway.connect() as client:
+            assert client.call("AUTH", denied, "t") == "OK"
+            assert client.call("EVAL", body, 1, cluster.key(0)) == denied
+            for key in map(cluster.key, range(3)):
+                assert "NOPERM" in str(client.call(denied, sha, 1, key))
+                assert client.pipeline([("MULTI",), (denied, sha, 1, key), ("EXEC",)])[-1].code == "EXECABORT"
+                assert client.call(allowed, sha, 1, key) == denied
+
+
 def test_a_pipelined_evalsha_does_not_depend_on_its_eval(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     with cluster.add_gateway().connect() as client:

@@ -127,13 +127,14 @@ void exists(Call& call) {
 // Whoever may call a script by its hash can learn this anyway, so it needs no right to SCRIPT EXISTS.
 void stored(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
-  for (const std::string_view name : {"evalsha", "evalsha_ro"}) {
-    const std::array<std::string_view, 3> by_hash{name, call[2], "0"};
-    if (call.session.authenticated &&
-        call.executor.permits(call.session, call.executor.parts().resolve(by_hash)))
-      return exists(call);
-  }
-  call.fail("NOPERM This user may not run scripts by their hashes");
+  if (!is_word(call[3], "evalsha") && !is_word(call[3], "evalsha_ro"))
+    return call.fail("ERR The command must be EVALSHA or EVALSHA_RO");
+  const std::array<std::string_view, 3> by_hash{call[3], call[2], "0"};
+  if (!call.session.authenticated ||
+      !call.executor.permits(call.session, call.executor.parts().resolve(by_hash)))
+    return call.fail("NOPERM This user may not run scripts by their hashes");
+  call.reply.array(1);
+  call.reply.integer(stored_body(call, Sha(call[2]).view()) ? 1 : 0);
 }
 
 void show(Call& call) {
@@ -158,8 +159,9 @@ constexpr Command kScriptCommands[] = {
      "Stores a script on every copy of this shard, and returns its SHA-1."},
     {"script|flush", -2, kWrite | kManages | kForEveryShard, kScriptGroup, kNoKeys, flush_scripts,
      "[ASYNC | SYNC]", "Removes this shard's scripts."},
-    {"gateway|stored", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, stored, "sha1",
-     "For gateways: answers as SCRIPT EXISTS does, to any user who may run a script by its hash."},
+    {"gateway|stored", 4, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, stored, "sha1 command",
+     "For gateways: answers as SCRIPT EXISTS does, to any user who may run a script by its hash with that "
+     "command."},
     {"script|exists", -3, kRead | kManages, kScriptGroup, kNoKeys, exists, "sha1 [sha1 ...]",
      "Says which scripts are stored."},
     {"script|show", 3, kRead | kManages, kScriptGroup, kNoKeys, show, "sha1", "Returns a stored script."},

@@ -23,9 +23,12 @@ struct ScriptCall {
   std::string_view eval_name;             // What takes the place of EVALSHA or EVALSHA_RO.
 };
 
+bool is_denial(const std::string& part) { return is_error_of_kind(part, resp::Reason::kNoPermission); }
+
 // The gateway's copy may have outlived a flush through another gateway, or come with an EVAL that never ran.
 // So it is used only while a shard has the script, or cannot say. It returns false if the call is put off.
-bool still_exists(Call& call, const ScriptCache::Use& use) {
+// A user who is denied the command `name` never gets the copy, since an EVAL would get round the denial.
+bool may_use_copy(Call& call, const ScriptCache::Use& use, std::string_view name) {
   Client& client = call.client;
   if (client.script_check.position == client.position) return client.script_check.exists;
   if (!call.await_quiet()) return false;
@@ -41,13 +44,17 @@ bool still_exists(Call& call, const ScriptCache::Use& use) {
   if (!asks_all) shards = {*witness, call.shard()};
   std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
-    requests.push_back(needs_no_right ? &call.aside(shard, {"GATEWAY", "STORED", use.sha})
+    requests.push_back(needs_no_right ? &call.aside(shard, {"GATEWAY", "STORED", use.sha, name})
                                       : &call.aside(shard, {"SCRIPT", "EXISTS", use.sha}));
     requests.back()->hasty_wait = kLongestScriptCheck;
   }
   call.send_all(requests,
                 [&client, &cache = call.parts.scripts, login = client.login, sha = std::string(use.sha),
-                 shards, can_tell, asks_all](PartReplies parts, resp::Writer& /*reply*/) {
+                 shards, can_tell, asks_all, needs_no_right](PartReplies parts, resp::Writer& /*reply*/) {
+                  if (needs_no_right && std::ranges::any_of(parts, is_denial)) {
+                    client.script_check = {client.position, false};
+                    return;
+                  }
                   ScriptCache::Use* const use = cache.find(login->user, sha);
                   client.script_check = {client.position, !can_tell};
                   for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i) {
@@ -87,7 +94,7 @@ ScriptCall find_script(Call& call) {
   const bool sure =
       !is_queued && (transaction == nullptr || call.slot != kNoSlot) && use->ran_on.contains(call.shard());
   if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
-  if (!is_queued && !still_exists(call, *use)) return script;
+  if (!is_queued && !may_use_copy(call, *use, inner[0])) return script;
   script.as_eval.assign(call.args.begin(), call.args.end());
   script.as_eval[at] = script.eval_name;
   script.as_eval[at + 1] = *use->body;
