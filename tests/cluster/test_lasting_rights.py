@@ -112,6 +112,33 @@ def test_a_reset_does_not_bring_back_a_removed_password(make_cluster, folder, re
     assert [logs_in(cluster.nodes[0], "trips", word) for word in "ab"] == [False, True]
 
 
+def test_a_reset_does_not_let_any_password_in(make_cluster, folder):
+    users = write(folder / "users", "user default on nopass ~* &* +@all\nuser trips on nopass ~* +@all")
+    cluster = make_cluster(shards=1, replicas=0, acl_file=users)
+    user = "user", cluster.address, "trips"
+    cluster.run(*user, "--add-password-file", write(folder / "b", "b"))
+    assert "any password" in refusal(cluster, *user, "--reset")
+    assert [logs_in(cluster.nodes[0], "trips", word) for word in "ab"] == [False, True]
+    cluster.run(*user, "nopass")
+    cluster.run(*user, "--reset")
+
+
+def test_a_reset_needs_the_files_of_every_node(make_cluster, folder):
+    users = write(folder / "users", "user default on nopass ~* &* +@all\nuser trips on >a ~* +@all")
+    cluster = make_cluster(shards=1, replicas=2, acl_file=users)
+    primary = cluster.primary()
+    away = next(node for node in cluster.nodes if node is not primary)
+    user = "user", primary.address, "trips"
+    cluster.run(*user, "--add-password-file", write(folder / "b", "b"))
+    away.kill()
+    assert "needs every node" in refusal(cluster, *user, "--reset")
+    assert logs_in(primary, "trips", "b")
+    away.start()
+    cluster.wait_healthy()
+    cluster.run(*user, "--reset")
+    assert not any(logs_in(node, "trips", "b") for node in cluster.nodes)
+
+
 def test_a_rule_is_not_taken_for_the_help_flag():
     for rule in "-hdel", "-hgetall", "-keys":
         assert quorate("user", "127.0.0.1:1", "trips", rule, check=False).returncode == 2

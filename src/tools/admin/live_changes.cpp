@@ -269,10 +269,20 @@ void require_own_password(EveryNode& nodes, const std::string& name, const std::
 void require_no_removed_password(EveryNode& nodes, const std::string& name, const std::string& stored) {
   const std::set<std::string> present = absl::StrSplit(split_removals(stored).second, ' ');
   if (stored.empty() || present.contains("nopass")) return;
-  nodes.ask(share_command("ACL", name, 0, {"RESET"}));
+  if (nodes.ask(share_command("ACL", name, 0, {"RESET"})) < nodes.nodes().size()) {
+    throw std::runtime_error(
+        "a reset needs every node, since the files of any may have a password that was removed. Nothing was "
+        "changed:" +
+        nodes.troubles());
+  }
   for (const EveryNode::Node& node : nodes.nodes()) {
-    if (!node.obeyed()) continue;
     for (const absl::string_view rule : absl::StrSplit(node.reply.elements.at(1).text, ' ')) {
+      if (rule == "nopass") {
+        throw std::runtime_error(fmt::format(
+            "that would let any password in, by the files of {}. Nothing was changed. Put a password in the "
+            "nodes' files and run quorate reload first, or give the user the rule nopass",
+            node.address.text()));
+      }
       if (!absl::StartsWith(rule, "#") || present.contains(std::string(rule))) continue;
       throw std::runtime_error(
           fmt::format("that would bring back a password that was removed, from the files of {}. Nothing was "
