@@ -225,6 +225,27 @@ def test_redis_py_7_changes_functions_at_every_shard_though_it_starts_over(make_
         assert "already exists" in str(client.call("FUNCTION", "LOAD", LIBRARY.replace("1", "2")))
 
 
+def test_a_restarted_node_lets_redis_py_start_over_only_after_a_growth(make_cluster):
+    cluster = make_cluster(shards=1, replicas=2, spares=3)
+
+    def repeats_at_a_restarted_primary():
+        node = cluster.replicas(0)[0]
+        node.kill()
+        node.start()
+        cluster.wait_healthy()
+        wait_until(lambda: node.call("CLUSTER", "FAILOVER") == "OK")
+        wait_until(lambda: node.call("FUNCTION", "FLUSH") == "OK")
+        with node.connect() as client:
+            assert client.call("CLIENT", "SETINFO", "lib-name", "redis-py") == "OK"
+            first, second = client.pipeline([("FUNCTION", "LOAD", LIBRARY)] * 2)
+        assert f"name={first}" in LIBRARY
+        return first == second
+
+    assert not repeats_at_a_restarted_primary()
+    cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+    assert repeats_at_a_restarted_primary()
+
+
 def test_clients_that_keep_their_first_map_list_every_key_after_reshardings(make_cluster):
     cluster = make_cluster(shards=3, replicas=0, spares=1)
     for n in range(300):

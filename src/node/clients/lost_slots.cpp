@@ -16,6 +16,10 @@ bool fetches_map_when_told(const Connection& client) {
   return client.extras_or_null && client.extras_or_null->library_name.starts_with("redis-py");
 }
 
+bool has_given_slots_away(const cluster::Routing::Shard& shard) {
+  return !shard.slots.empty() && !(shard.had - shard.slots).empty();
+}
+
 }  // namespace
 
 void LostSlots::update(const replication::View& view, bool leading, Instant now) {
@@ -35,6 +39,7 @@ void LostSlots::update(const cluster::Routing& routing, Instant now) {
     owned += shard.slots.size();
   }
   if (owners_.empty() && owned < kSlotCount) return;
+  if (owners_.empty()) may_have_grown_before_ = std::ranges::any_of(routing.shards, has_given_slots_away);
   std::ranges::sort(owners);
   if (!owners_.empty() && !std::ranges::includes(owners_, owners)) shards_changed_at_ = now;
   owners_ = std::move(owners);
@@ -66,7 +71,7 @@ bool LostSlots::may_miss_a_shard(const Connection& client) const {
 }
 
 bool LostSlots::may_start_over(const Connection& client) const {
-  return shards_changed_at_ != Instant() && fetches_map_when_told(client);
+  return (may_have_grown_before_ || shards_changed_at_ != Instant()) && fetches_map_when_told(client);
 }
 
 resp::Reason LostSlots::send_for_map(Connection& client, const commands::Command& command,

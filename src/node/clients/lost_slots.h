@@ -54,6 +54,8 @@ class LostSlots {
   std::optional<ShardId> last_led_;
   std::vector<ShardId> owners_;  // Sorted. It is empty until every slot has had an owner.
   Instant shards_changed_at_{};  // The primaries of an earlier map may not include every shard.
+  // Other nodes may have connections from before a growth that this run of the node did not see.
+  bool may_have_grown_before_ = false;
 };
 
 }  // namespace quorate::node
