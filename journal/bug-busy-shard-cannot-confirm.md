@@ -7,8 +7,8 @@
 **Cause.** After a long turn, a primary confirms a round before it runs more, and its clients wait at the gate meanwhile. They got through one at a time, but each one's `hold-time` ran from its first wait. So those at the back of a moving line were refused.
 That this was also the cause with 120 gateways is inferred: a saturated machine stretches their scripts of 0.1 s into such turns.
 
-**Fix.** A request's `hold-time` starts again whenever a request that has waited at least as long gets through. Those are finitely many, so a wait for a stopped range still ends.
+**A fix that was taken back.** A request's `hold-time` starts again whenever a request that has waited at least as long gets through. Those are finitely many, so a wait for a stopped range still ends.
 
-**Cost.** On a busy shard, a request can be held for longer than `hold-time`.
+That ended the errors, but a request could then be held for longer than the promised `hold-time`, also for a slot that was really stopped. So the bug is open. A fix must keep the line of a busy shard out of the gate.
 
-**Test.** `test_a_line_of_long_commands_is_only_a_wait`.
+**Test.** The expected failure `busy_shard_cannot_confirm_that_it_leads`.

@@ -210,13 +210,16 @@ TlsContext::TlsContext(TlsFiles files)
   }
   valid_from_ = unix_seconds(X509_get0_notBefore(SSL_CTX_get0_certificate(context)));
   expires_at_ = unix_seconds(X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
+  const std::int64_t now = std::time(nullptr);
   const Verification check = verify_own(context, X509_PURPOSE_SSL_SERVER);
-  const STACK_OF(X509)* const path = X509_STORE_CTX_get0_chain(check.get());
-  // A file may also hold certificates that a sound path does not need, such as an old cross-signature.
   const bool sound = X509_STORE_CTX_get_error(check.get()) == X509_V_OK;
-  for (const STACK_OF(X509) * chain : {path, sound ? path : chain_of(context)}) {
-    for (int i = 0; i < sk_X509_num(chain); ++i)
-      expires_at_ = std::min(expires_at_, unix_seconds(X509_get0_notAfter(sk_X509_value(chain, i))));
+  for (const STACK_OF(X509) * chain : {chain_of(context), X509_STORE_CTX_get0_chain(check.get())}) {
+    for (int i = 0; i < sk_X509_num(chain); ++i) {
+      const std::int64_t end = unix_seconds(X509_get0_notAfter(sk_X509_value(chain, i)));
+      // A sound path does without what has expired, such as an old cross-signature. Some clients may need the
+      // rest.
+      if (!sound || end >= now) expires_at_ = std::min(expires_at_, end);
+    }
   }
 }
 

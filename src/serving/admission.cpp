@@ -9,7 +9,7 @@ using resp::Reason;
 Decision Admission::examine(Client& client, const Need& need, Gate gate, Instant now) {
   if (client.order_ && client.order_->ends_by(client.position)) client.order_.reset();
   if (const auto earlier = earlier_refusal(client, need)) return refuse(client, *earlier, now);
-  if (gate == Gate::kOpen) return run(client, need, now);
+  if (gate == Gate::kOpen) return run(client, need);
 
   const bool waited = client.waiting_since != kNever;
   if (const Instant until = hold_until(client, need, gate, now); now < until) {
@@ -28,13 +28,7 @@ Decision Admission::examine(Client& client, const Need& need, Gate gate, Instant
 Instant Admission::hold_until(const Client& client, const Need& need, Gate gate, Instant now) {
   if (gate == Gate::kOpen || (client.order_ && client.order_->follows_wait(client.position))) return now;
   const Duration patience = client.has_hung_up() ? kHoldAfterHangUp : router_.options().hold_time;
-  Instant since = std::min(client.waiting_since, now);
-  // While those ahead of it get through, the shard is only busy. They are finitely many, so the wait ends.
-  for (const EndedWait& other : {last_read_, last_write_}) {
-    if (gate == Gate::kWait && !client.has_hung_up() && other.began <= client.waiting_since)
-      since = std::max(since, other.ended);
-  }
-  return std::min(since + patience, router_.hold_until(gate, need, now));
+  return std::min(std::min(client.waiting_since, now) + patience, router_.hold_until(gate, need, now));
 }
 
 std::optional<Refusal> Admission::earlier_refusal(const Client& client, const Need& need) const {

@@ -30,7 +30,7 @@ class Admission {
   Decision decide(Client& client, const Need& need, Gate gate, Instant now) {
     if (gate != Gate::kOpen || client.order_) [[unlikely]]
       return examine(client, need, gate, now);
-    return run(client, need, now);
+    return run(client, need);
   }
   // Until when a request that is waiting may go on doing so.
   Instant hold_until(const Client& client, const Need& need, Gate gate, Instant now);
@@ -41,13 +41,7 @@ class Admission {
   Instant last_redirect() const { return last_redirect_; }
 
  private:
-  struct EndedWait {
-    Instant began = kNever;
-    Instant ended{};
-  };
-
-  Run run(Client& client, const Need& need, Instant now) {
-    if (client.waiting_since != kNever) (need.write ? last_write_ : last_read_) = {client.waiting_since, now};
+  Run run(Client& client, const Need& need) {
     if (need.write) router_.note_open_for_writes();
     client.waiting_since = kNever;
     return {};
@@ -60,8 +54,6 @@ class Admission {
   Router& router_;
   Stats& stats_;
   Instant last_redirect_{};
-  EndedWait last_read_;  // Of the requests that ran after a wait.
-  EndedWait last_write_;
 };
 
 }  // namespace quorate::serving

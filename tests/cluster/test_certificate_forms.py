@@ -1,9 +1,12 @@
 """Names and chain files that other programs accept."""
 
+import re
 import shlex
 import socket
 import ssl
 import subprocess
+import time
+from datetime import datetime
 
 import pytest
 from harness import QUORATE, wait_until
@@ -31,12 +34,15 @@ def test_an_absolute_name_matches_its_certificate(node, folder, with_mount):
     assert "hostname mismatch" in status("other.test.").stderr
 
 
-def test_a_renewed_chain_may_hold_an_expired_certificate_that_no_path_needs(node, folder):
+@pytest.mark.parametrize(("spare_days", "days_left"), [(-1, 30), (2, 2)])
+def test_a_spare_certificate_of_a_renewed_chain_counts_unless_it_has_expired(
+    node, folder, spare_days, days_left
+):
     def openssl(words):
         return subprocess.run(["openssl", *shlex.split(words)], cwd=folder, check=True, capture_output=True)
 
     openssl("req -x509 -newkey ed25519 -nodes -subj /CN=elder -keyout elder.key -out elder.pem")
-    openssl("x509 -in root.pem -CA elder.pem -CAkey elder.key -days -1 -out cross.pem")
+    openssl(f"x509 -in root.pem -CA elder.pem -CAkey elder.key -days {spare_days} -out cross.pem")
     same = "-key node.key -subj /CN=node -addext subjectAltName=IP:127.0.0.1"
     renewed = openssl(f"req -x509 {same} -CA root.pem -CAkey root.key -set_serial 2").stdout
     (folder / "next.pem").write_bytes(renewed + (folder / "cross.pem").read_bytes())
@@ -49,3 +55,5 @@ def test_a_renewed_chain_may_hold_an_expired_certificate_that_no_path_needs(node
             return int(link.getpeercert()["serialNumber"], 16)
 
     wait_until(lambda: served() == 2, "the renewed certificate")
+    (expiry,) = wait_until(lambda: re.findall(r"changed TLS files.* expires on (.*) UTC", node.log()))
+    assert round((datetime.fromisoformat(f"{expiry}Z").timestamp() - time.time()) / 86400) == days_left

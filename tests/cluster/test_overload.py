@@ -184,19 +184,6 @@ def test_loaders_that_outrun_the_shard_are_only_slowed(server):
     assert loader.errors() == []
 
 
-def test_a_line_of_long_commands_is_only_a_wait(cluster):
-    """After each of them, the primary confirms that it still leads before it runs the next."""
-    work = "local stop = os.clock() + 0.55 while os.clock() < stop do end return 1"
-
-    def ask(_):
-        with primary.connect(90) as client:
-            return client.call("EVAL_RO", work, 1, "fares")
-
-    primary = cluster.primary()
-    with ThreadPoolExecutor(10) as pool:
-        assert list(pool.map(ask, range(10))) == [1] * 10
-
-
 def test_an_exempt_user_waits(cluster, server):
     assert cluster.primary().call("CONFIG", "SET", "never-shed", "other, flood") == "OK"
     outlast_the_first_election()
