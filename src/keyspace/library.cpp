@@ -33,6 +33,9 @@ class Import final : public replication::LibraryImport {
     carry(pairings_from(library_value(target_, kPairingsKey)),
           pairings_from(library_value(source_, kPairingsKey)));
     carry(cursors_in(target_), cursors_in(source_));
+    // M2: the numbers of another shard's runs mean nothing here, so its claims cannot move with the slots.
+    if (!library_value(source_, kClaimsKey).empty() || !arrivals_in(source_).empty())
+      describe_library_value(kArrivalsKey, encoded(arrivals_in(target_) | moved), entries);
     // At a standby, the slots that arrive use whatever their last shard had.
     source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
       const std::string key = key_for(LibraryKey::kUsers, item->key());
@@ -112,9 +115,14 @@ class Import final : public replication::LibraryImport {
 
 }  // namespace
 
+SlotSet arrivals_in(const Store& store) {
+  const std::string_view value = library_value(store, kArrivalsKey);
+  return value.empty() ? SlotSet() : decoded<SlotSet>(value).value_or(SlotSet::all());
+}
+
 bool is_shards_own(std::string_view key) {
   return key == Holds::kKey || key == kPairingsKey || key == kCursorsKey || key == kClaimsKey ||
-         key.starts_with(static_cast<char>(LibraryKey::kUsers)) ||
+         key == kArrivalsKey || key.starts_with(static_cast<char>(LibraryKey::kUsers)) ||
          key.starts_with(static_cast<char>(LibraryKey::kVariants));
 }
 

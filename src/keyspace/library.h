@@ -20,6 +20,9 @@ enum class LibraryKey : char {
 
 // The list of node/claims.h.
 inline constexpr std::string_view kClaimsKey = "c";
+// The slots that have moved here since the last restore began, and that a run may have claimed elsewhere.
+inline constexpr std::string_view kArrivalsKey = "a";
+SlotSet arrivals_in(const Store& store);
 
 // How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
 inline constexpr char kLoadedScript = 'L';

@@ -36,6 +36,7 @@ class Mirror {
 
   // The slots that have a place in the feed, and have not halted.
   std::vector<feed::Part> places() const;
+  void keep_variants(bool keeps) { keeps_variants_ = keeps; }  // As for apply_foreign().
   Taken take(const feed::Batch& batch, const Address& sender);
   // Returns whether some of the slots were being followed, and not copied.
   bool lost(const SlotSet& slots);
@@ -73,6 +74,7 @@ class Mirror {
   const Side own_;
   const SlotSet slots_;
   const Limits limits_;
+  bool keeps_variants_ = true;
 
   Cursors cursors_;
   SlotSet unasked_;    // They need a copy.

@@ -309,3 +309,23 @@ def test_a_restore_leaves_alone_another_cluster_that_has_taken_an_address(make_c
     assert [other.primary().call("GET", "hold"), heir.call("GET", "hold")] == ["another's", "saved"], (
         restore.log()
     )
+
+
+def test_a_claim_at_another_shard_overtakes_a_restore_although_the_slots_move_back(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+
+    def reshard(shards):
+        cluster.run("reshard", cluster.address, "--shards", str(shards), "--yes")
+
+    def claim_at(node, slots):
+        run = node.call("QUORATE", "IMPORT", "OPEN")[2].encode(errors="surrogateescape")
+        return lambda: node.call("QUORATE", "IMPORT", "CLAIM", run, slots)
+
+    reshard(1)
+    paused = claim_at(cluster.primary(), "16000-16383")
+    reshard(2)
+    assert claim_at(cluster.primary(cluster.shard_of("a")), "15000-16383")() == "OK"
+    reshard(1)
+    assert str(paused()).startswith("NORESTORE")
+    assert claim_at(cluster.primary(), "15000")() == "OK"
+    assert str(paused()).startswith("NORESTORE")

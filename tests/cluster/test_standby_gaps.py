@@ -1,6 +1,7 @@
 """A pair in which a shard is down, or in which some work was left half done."""
 
 import subprocess
+import time
 
 import pytest
 from harness import wait_until
@@ -165,3 +166,40 @@ def test_a_restore_does_not_go_on_after_its_cluster_has_been_a_standby(make_clus
     confirm(west, "SET", "a", "1")
     east.run("promote", east.address)
     assert node.call(*claim).code == "NORESTORE"
+
+
+def test_force_leaves_a_healthy_source_alone_while_a_shard_of_the_standby_is_down(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=3, replicas=0)
+    attach(standby, source)
+    keys = [standby.key(shard) for shard in range(3)]
+    standby.primary(2).kill()
+    forced = standby.run("promote", standby.address, "--source-gone", "--yes", check=False)
+    assert forced.returncode != 0 and "nothing was changed" in forced.stderr
+    assert [source.call("INCR", key) for key in keys] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("gap", [0, 0.02, 0.04])
+def test_a_source_stops_for_the_standby_that_won_two_pairings_at_once(make_cluster, gap):
+    source, *rivals = (make_cluster(shards=1, replicas=0) for _ in range(3))
+    runs = []
+    try:
+        for rival in rivals:
+            runs.append(
+                subprocess.Popen(
+                    [rival.program, "standby", rival.address, "--of", source.address],
+                    stdin=subprocess.DEVNULL,
+                )
+            )
+            time.sleep(gap)
+        wait_until(lambda: 0 in [run.poll() for run in runs], "a pairing")
+        codes = [run.wait(90) for run in runs]
+    finally:
+        for run in runs:
+            run.kill()
+    assert codes.count(0) == 1
+    confirm(source, "SET", "a", 1)
+    node = source.primary()
+    node.pause()
+    force(rivals[codes.index(0)])
+    node.resume()
+    wait_until(lambda: str(node.call("SET", "a", 2)).startswith("STANDBY"), "the source to stop")

@@ -49,3 +49,34 @@ def test_a_new_tool_does_not_stop_an_old_source_for_a_used_cluster(make_cluster)
     pairing = used.run("standby", used.address, "--of", source.address, check=False)
     assert pairing.returncode == 0 or "Upgrade its nodes" in pairing.stderr
     assert source.call("SET", "a", "1") == "OK"
+
+
+def test_a_standby_that_is_half_upgraded_brings_back_no_replaced_function(make_cluster):
+    source, (standby, _) = make_cluster(shards=2, replicas=0), old_cluster(make_cluster)
+    attach(standby, source)
+    keys = [source.key(0), source.key(1)]
+
+    def load(fare, *shards):
+        code = f"#!lua name=fares\nredis.register_function('fare', function() return {fare} end)"
+        for shard in shards:
+            with source.primary(shard).connect(timeout=90) as client:
+                assert client.call("FUNCTION", "LOAD", "REPLACE", code) == "fares"
+                assert client.call("WAITSTANDBY", 60_000) == 1
+
+    def lead(node):
+        wait_until(
+            lambda: node.call("CLUSTER", "FAILOVER") == "OK" or standby.primary() is node, "a failover"
+        )
+        wait_until(lambda: standby.primary() is node, "the node to lead")
+
+    load(100, 0, 1)
+    install(standby, standby.nodes[0], NEW)
+    lead(standby.nodes[0])
+    load(250, 0)
+    lead(standby.nodes[1])
+    load(300, 0, 1)
+    for node in standby.nodes[1:]:
+        install(standby, node, NEW)
+    standby.program = NEW
+    standby.run("promote", standby.address)
+    assert [standby.primary().call("FCALL", "fare", 1, key) for key in keys] == [300, 300]

@@ -87,7 +87,10 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   }
   // That node closes the link, and a spare can wait for room.
   if (error && tokens[0].text == kFull && !entry->second.feeds[&feed].needed) return;
-  if (error && !resp::worth_retrying(reply))
+  // A replica learns of a promotion after its primary, so a spare does not speak for the cluster's role.
+  const bool spare_lags =
+      error && !entry->second.feeds[&feed].needed && tokens[0].text.starts_with("STANDBY ");
+  if (error && !spare_lags && !resp::worth_retrying(reply))
     return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_broken();
   if (error || unasked) {
     drop(entry->second, feed);

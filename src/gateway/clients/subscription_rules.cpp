@@ -23,6 +23,8 @@ void subscribe(Call& call) {
       return call.fail(commands::kCostlyGlob);
   }
   Client& client = call.client;
+  // A refused command leaves an empty subscriber, whose links know nothing of a later STALEREADS.
+  if (client.subscriber && client.subscriber->empty()) client.subscriber.reset();
   if (!client.subscriber) {
     Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); },
                             client.clients.lookout(), client.stale_reads};

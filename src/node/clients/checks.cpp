@@ -164,7 +164,11 @@ inline Verdict Checks::check_role(const Offer& offer) {
     return Run{};
   const bool is_passive = role_ == standby::NodeRole::kPassive;
   if (is_passive && offer.has(commands::kSubscribes)) return Refuse{Reason::kStandbyRead};
-  if (is_passive && offer.has(commands::kPublishes)) return Refuse{Reason::kStandbyWrite};
+  // The roles may have changed since the message was queued.
+  const bool has_queued_message = offer.has(commands::kRunsTransaction) && offer.client.in_multi &&
+                                  (offer.client.transaction->flags & commands::kPublishes) != 0;
+  if (is_passive && (offer.has(commands::kPublishes) || has_queued_message))
+    return Refuse{Reason::kStandbyWrite};
   if (offer.has(commands::kOnReplicas) && offer.has(commands::kRead) && !offer.is_gated())
     return Refuse{is_passive ? Reason::kStandbyRead : Reason::kRoleUnchecked};
   return Run{};

@@ -131,6 +131,7 @@ void execute(Call& call, std::string imported) {
   const keyspace::Pairings pairings = call.db.pairings();
   const keyspace::Cursors cursors = keyspace::cursors_in(call.db.store());
   const std::string claims(claims_value(call));
+  const std::string arrivals(keyspace::library_value(call.db.store(), keyspace::kArrivalsKey));
   QUORATE_CHECK(call.db.apply(entries));
   // An import may replace the library slot, but the slots keep their roles (B1) and their claims (M2).
   std::string tables;
@@ -139,6 +140,8 @@ void execute(Call& call, std::string imported) {
     keyspace::describe(cursors, tables);
   }
   if (claims_value(call) != claims) keyspace::describe_library_value(keyspace::kClaimsKey, claims, tables);
+  if (keyspace::library_value(call.db.store(), keyspace::kArrivalsKey) != arrivals)
+    keyspace::describe_library_value(keyspace::kArrivalsKey, arrivals, tables);
   if (!tables.empty()) {
     QUORATE_CHECK(call.db.apply(tables));
     entries = fmt::format("{}{}{}{}", kGroupOpening, entries, tables, kGroupClosing);
@@ -159,14 +162,25 @@ RunNumber issue_run(const Call& call) {
 
 SlotClaims claims_of(const Call& call) { return {claims_value(call), latest_run(call)}; }
 
+void write_table(Call& call, std::string_view key, std::string_view value) {
+  std::string entry;
+  keyspace::describe_library_value(key, value, entry);
+  QUORATE_CHECK(call.db.apply(entry));
+  replicate(call, entry);
+}
+
 // From now on, no earlier run may touch those slots.
 void grant(Call& call, const SlotClaim& claim) {
   const std::string value = claims_of(call).with(claim);
-  if (value == claims_value(call)) return;
-  std::string entry;
-  keyspace::describe_library_value(keyspace::kClaimsKey, value, entry);
-  QUORATE_CHECK(call.db.apply(entry));
-  replicate(call, entry);
+  if (value != claims_value(call)) write_table(call, keyspace::kClaimsKey, value);
+}
+
+// Slots that have moved here are only for the runs that begin from now on.
+void admit_arrivals(Call& call) {
+  const SlotSet arrivals = keyspace::arrivals_in(call.db.store());
+  if (arrivals.empty()) return;
+  grant(call, {issue_run(call), arrivals});
+  write_table(call, keyspace::kArrivalsKey, "");
 }
 
 std::optional<SlotSet> read_slots(std::string_view text) try {
@@ -181,7 +195,8 @@ bool refuse_claim(Call& call, const SlotClaim& claim) {
   if (claim.run.shard != latest.shard) return call.fail("ERR Those slots have moved to another shard"), true;
   if (claim.run.cluster != latest.cluster || claim.run.tenure < backup_parts(call).replica.view()->recovery)
     return call.fail(kRecoveredSince), true;
-  if (!claims_of(call).allow(claim)) return call.fail(text_of(resp::Reason::kNoRestore)), true;
+  if (!claims_of(call).allow(claim) || !(keyspace::arrivals_in(call.db.store()) & claim.slots).empty())
+    return call.fail(text_of(resp::Reason::kNoRestore)), true;
   return false;
 }
 
@@ -336,6 +351,7 @@ void hold_needs(Executor&, const Session&, Args args, Need& need) {
 }
 
 void open_restore(Call& call) {
+  admit_arrivals(call);
   const RunNumber run = issue_run(call);
   call.reply.array(3);
   call.reply.bulk(token_prefix(call) + std::to_string(run.ticket));

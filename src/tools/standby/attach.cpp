@@ -79,6 +79,23 @@ std::vector<Side> peers_in(const Survey& survey) {
   return {peers.begin(), peers.end()};
 }
 
+bool is_paired_with(const Survey& source, Side standby) {
+  return source.all([&](const Pairing& slot) { return slot.peer == standby && !slot.peer_retired; });
+}
+
+// Only the standby that the source's slots name may get its logins, or the source would watch another
+// cluster.
+void exchange_logins(Region& standby, const Survey& own, Region& source, const Survey& theirs) {
+  const auto require_pair = [&] {
+    if (!is_paired_with(source.survey(), own.side))
+      throw std::runtime_error(
+          "the source has been paired or unpaired meanwhile. If it has a standby, run quorate standby for "
+          "that one again, since this run may have replaced its logins");
+  };
+  introduce(standby, source, theirs.own_nodes, require_pair);
+  introduce(source, standby, own.own_nodes, require_pair);
+}
+
 }  // namespace
 
 void attach(Region& standby, Region& source, const std::filesystem::path& wanted_folder,
@@ -131,8 +148,8 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   require_rights(standby);
   keep_deposed_login(standby, own, theirs.side);
   keep_deposed_login(source, theirs, own.side);
-  introduce(standby, source, theirs.own_nodes);
-  introduce(source, standby, own.own_nodes);
+  const bool was_paired = is_paired_with(theirs, own.side);
+  if (was_paired) exchange_logins(standby, own, source, theirs);
   if (turns) {
     const Generation promise = std::max(generation, own.highest(&Pairing::promised));
     set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors,
@@ -151,6 +168,7 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   Step lead{Step::Kind::kLead, theirs.side, own.side, first_generation(own, theirs)};
   lead.known_peers = peers_in(theirs);
   const Survey led = source.take(lead);
+  if (!was_paired) exchange_logins(standby, own, source, theirs);
   join.generation = lowest_generation(led);
   standby.take(join);
   drop_needless_deposed_login(source, led);

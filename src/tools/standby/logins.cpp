@@ -47,16 +47,19 @@ void require_rights(const Region& region) {
 }
 
 // The old password goes last, so that a pair which works goes on working if this fails or is interrupted.
-void introduce(const Region& visitor, const Region& host, const std::vector<Address>& host_nodes) {
+void introduce(const Region& visitor, const Region& host, const std::vector<Address>& host_nodes,
+               const std::function<void()>& require_pair) {
   const Contact contact{host_nodes, fmt::format("{:016x}{:016x}", os::entropy(), os::entropy())};
   tools::UserChange login{.name = std::string(kPeerUser),
                           .rules = {"on", ">" + contact.password, "+quorate|peer"}};
   change_user(host, login);
   tools::EveryNode visitors = nodes_of(visitor);
+  require_pair();
   if (visitors.ask({"QUORATE", "STANDBY", "CONTACT", std::to_string(os::unix_micros()), encoded(contact)}) ==
       0)
     throw std::runtime_error("no node has taken the other side's addresses:" + visitors.troubles());
   login.rules.insert(login.rules.begin(), "reset");
+  require_pair();
   if (password_rules(host, kPeerUser).size() > 1) change_user(host, login);
 }
 

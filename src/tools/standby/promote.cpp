@@ -63,9 +63,13 @@ class PlannedPromotion {
       if (!theirs_.all([&](const Pairing& slot) { return slot.peer == own_.side && !slot.peer_retired; }))
         throw client::Error(fmt::format("{} is not paired with this cluster", other_.address().text()));
       other_answered_ = true;
-      // The slots that were left out would be stopped on both sides.
-      if (target_.omission() && (!resumes(own_) || theirs_.any(&Pairing::is_source)))
-        throw client::Error(fmt::format("in this cluster, {}", target_.omission()->what()));
+      // The slots that were left out would be stopped on both sides. Force is no help while the source serves
+      // them all.
+      if (target_.omission() && (!resumes(own_) || theirs_.any(&Pairing::is_source))) {
+        throw client::Error(
+            fmt::format("in this cluster, {}", target_.omission()->what()),
+            own_.all(&Pairing::is_standby) && theirs_.all(&Pairing::is_source) && theirs_.unchecked.empty());
+      }
       const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
                             !theirs_.any(&Pairing::is_source);
       const bool is_ready =
@@ -187,7 +191,8 @@ void force(Region& target, Region* other, Generation after) {
         fmt::format("only some slots may have been promoted, so run this again: {}", error.what()));
   }
   std::string_view fate = "stops as soon as it reaches this one";
-  if (other != nullptr) {
+  // The step would also stop the slots that were left out, which only the source can serve.
+  if (other != nullptr && !target.omission()) {
     try {
       other->take({Step::Kind::kStop, peer, own.side, generation}, kPatienceWithGoneSource);
       fate = "has stopped. Wait until it reaches this one";
