@@ -45,7 +45,7 @@ def test_a_gateway_takes_subscribers_as_soon_as_the_promoted_primary_does(make_c
         for node in side.nodes:
             wait_until(lambda at=node: "STANDBY" in str(first_reply(at, "SUBSCRIBE", "a")), "a refusal")
         side.run("promote", side.address)
-        assert first_reply(primary, "SUBSCRIBE", "a") == ["subscribe", "a", 1]
+        wait_until(lambda at=primary: first_reply(at, "SUBSCRIBE", "a") == ["subscribe", "a", 1], "the role")
         assert first_reply(gateway, "SUBSCRIBE", "a") == ["subscribe", "a", 1]
 
 
