@@ -220,6 +220,17 @@ def test_a_resharding_that_a_disk_cannot_hold_is_refused(on_small_disks):
     assert "no room for its snapshots" in result.stderr and len(cluster.status()["shards"]) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open bug")
+def test_a_plan_does_not_pass_over_the_small_disk_of_a_replica_that_answers_late(on_small_disks):
+    cluster = on_small_disks("32m", shards=2, node_timeout="60s", evict_after="60s", slow_margin="10s")
+    for n in range(40):
+        assert cluster.call("SET", f"key{n}", VALUE) == "OK"
+    primary, replica = cluster.primary(0), cluster.replicas(0)[-1]
+    leave_free(replica, 8 << 20)
+    replica.pause()
+    assert cluster.run("reshard", primary.address, "--shards", 1, "--plan", check=False).returncode != 0
+
+
 def test_a_node_measures_its_disk_for_each_plan(on_small_disks):
     node = on_small_disks("32m", replicas=0).nodes[0]
     filler = node.disk / "another-programs-file"
