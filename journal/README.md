@@ -512,3 +512,107 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [The logger drill fills its shard in one burst again](logger-drills-filler.md)
 - [A burst of large writes made a healthy primary hand over](bug-burst-hands-a-shard-over.md)
 - [A gateway sent a shed repeat again and again for 30 s](bug-shed-repeat-is-resent-for-long.md)
+- [A following backup without INFO dropped its last changes](bug-backup-without-info-drops-its-last-changes.md)
+- [A burst from thousands of clients filled a full node's sockets](bug-burst-fills-a-full-nodes-sockets.md)
+- [A busy shard said that it could not confirm that it leads](bug-busy-shard-cannot-confirm.md)
+- [`CLIENT CACHING` differed from Valkey in two ways](bug-caching-choice-is-dropped.md)
+- [The chart kept pods from restarting](bug-chart-keeps-pods-pending.md)
+- [A release's memory could not be raised](bug-chart-memory-cannot-be-raised.md)
+- [A rollback or an old `shrinkTo` removed pods that held shards](bug-chart-removes-undrained-pods.md)
+- [A folder that was put back was admitted before it was sealed again](bug-copy-is-admitted-before-its-seal.md)
+- [A delayed request lifted a later run's fence](bug-delayed-request-lifts-a-later-fence.md)
+- [A shard went on serving old data after a node had exposed it](bug-exposed-shard-goes-on-serving.md)
+- [A failover took up to 14 s when the replicas' zones were cut apart](bug-failover-across-a-cut-between-zones.md)
+- [`FENCE` fell at a recovery, after hosts had once booted with fast clocks](bug-fence-falls-after-fast-clocks.md)
+- [A flood of unfinished requests made a full node refuse other clients' writes](bug-flood-costs-others-their-writes.md)
+- [redis-py's change of functions stopped at a restarted node](bug-function-load-stops-at-a-restarted-node.md)
+- [redis-py's change of functions stopped half way after a growth](bug-function-load-stops-half-way.md)
+- [The simulator says that a gateway closes a subscriber for nothing (open)](bug-gateway-closes-a-subscriber-for-nothing.md)
+- [A gateway's `PUBSUB NUMPAT` counted a pattern at each shard](bug-gateway-counts-a-pattern-at-each-shard.md)
+- [A gateway held invalidations behind another shard's reply](bug-gateway-holds-invalidations-behind-a-reply.md)
+- [A client that subscribed again during an outage stayed open and deaf](bug-gateway-leaves-a-resubscribing-client-deaf.md)
+- [A gateway's links kept the protocol level at which they began](bug-gateway-links-keep-an-old-level.md)
+- [A gateway misjudged whether a script still existed](bug-gateway-misjudges-whether-a-script-exists.md)
+- [A gateway passed on messages that nodes of level 2 had reordered](bug-gateway-passes-on-reordered-messages-at-level-2.md)
+- [A gateway popped for a consumer that had left its Unix socket](bug-gateway-pops-for-a-consumer-on-a-unix-socket.md)
+- [A gateway refused a subscriber that had since sent STALEREADS](bug-gateway-refuses-a-subscriber-after-stalereads.md)
+- [A new source's gateway refused subscribers](bug-gateway-refuses-subscribers-after-a-promotion.md)
+- [A gateway ran EVALSHA for a user who was denied it](bug-gateway-runs-a-denied-evalsha.md)
+- [A gateway ran a new client's pipeline behind its first refusal](bug-gateway-runs-a-pipeline-behind-its-first-refusal.md)
+- [A gateway shed the backlog of an outage while it shrank](bug-gateway-sheds-an-outages-backlog.md)
+- [A transaction of messages spread a refusal to healthy shards](bug-gateway-spreads-a-refusal-by-messages.md)
+- [A gateway's `SUNSUBSCRIBE` overtook its client's own message](bug-gateway-unsubscribe-overtakes-its-own-message.md)
+- [Wide patterns took a link to every primary while notifications were off](bug-gateway-wide-patterns-take-a-link-to-every-primary.md)
+- [A gateway whose password file hung did not exit](bug-gateway-with-a-hung-file-does-not-exit.md)
+- [Sick copies that stay, and healthy ones that are dropped](bug-judging-errs-both-ways.md)
+- [A logger's backup lacked jobs that nobody had popped](bug-logger-backup-lacks-waiting-jobs.md)
+- [A logger dropped its log when snapshots had gone on without it](bug-logger-drops-its-log-after-snapshots.md)
+- [After a power cut, a lone heir refused keys that it had shown](bug-lone-heir-hides-what-it-had-shown.md)
+- [A shard stayed down beside two whole copies when its lone heir was lost](bug-lone-heir-leaves-no-eligible-copy.md)
+- [A migration deleted the only copy when a restarted replica took over](bug-migration-trusts-a-restarted-replica.md)
+- [No alert fired when no pod ran](bug-no-alert-when-no-pod-runs.md)
+- [A node popped for a consumer that had closed before its pop was read](bug-node-pops-for-a-close-that-it-has-not-read.md)
+- [`unfence` of 0.3.0 set the lag to 0](bug-old-unfence-turns-off-min-replicas.md)
+- [One host, or one voter beside a zone, took the voters' majority](bug-one-failure-takes-the-voters-majority.md)
+- [A cluster's only node stayed down after a power cut and `chown -R`](bug-only-node-stays-down-after-chown.md)
+- [Each planned stop doubled a node's wait for admission](bug-planned-stops-lengthen-probation.md)
+- [`PUBLISH` fails while its hub's shard takes no writes (open)](bug-publish-fails-while-one-shard-is-down.md)
+- [`recover` gave the wrong reason in two cases](bug-recover-gives-the-wrong-reason.md)
+- [A voter that refuted each FAIL put the roll's renewal off for good](bug-refuting-voter-puts-off-the-renewal.md)
+- [A renewal of the roll interrupted an election on slow disks](bug-renewal-interrupts-a-slow-election.md)
+- [A reset brought back a password that an earlier change had removed](bug-reset-brings-back-an-earlier-password.md)
+- [A reset let any password in](bug-reset-lets-any-password-in.md)
+- [A reset brought a password back at a node that was away](bug-reset-skips-a-node-that-is-away.md)
+- [A resharding by data left a new shard with no slots](bug-reshard-by-data-leaves-a-shard-empty.md)
+- [A resharding moved slots onto a single copy](bug-reshard-grows-onto-a-single-copy.md)
+- [A plan missed a large key among small ones](bug-reshard-misses-a-large-key.md)
+- [A shard stayed down beside its intact old primary](bug-restarted-heir-follows-the-primary-it-deposed.md)
+- [One node that kept restarting stopped all rebalancing](bug-restarting-node-stops-rebalancing.md)
+- [A restore that began during a failover wiped a later one](bug-restore-begun-during-a-failover.md)
+- [A paused restore went on after two swaps of a pair](bug-restore-outlasts-two-swaps.md)
+- [A restore that was paused across two reshardings wiped later writes](bug-restore-paused-across-two-reshardings.md)
+- [A script announced a write that its node had refused](bug-script-publishes-behind-a-refused-write.md)
+- [After a power cut, a shard waited for a copy with a full or slow disk](bug-shard-waits-for-a-full-or-slow-disk.md)
+- [A slow copy was replaced by a spare of another zone](bug-slow-copy-is-replaced-from-another-zone.md)
+- [A slow `rsync` of a running folder, put back in place, was served](bug-slow-copy-of-a-folder-is-served.md)
+- [A copy with less memory took all of its shard's data](bug-smaller-copy-loads-past-its-memory.md)
+- [Snapshots outvoted an intact copy that had joined after them](bug-snapshots-outvote-a-later-spare.md)
+- [An old source accepted a subscriber that heard nothing](bug-standby-accepts-a-subscriber-that-hears-nothing.md)
+- [A standby cannot copy a slot of over 1 GiB again](bug-standby-cannot-copy-a-huge-slot-again.md)
+- [One dead shard barred a forced promotion, or the end of a stop](bug-standby-dead-shard-bars-a-promotion.md)
+- [A dead shard of the source held up the copy of other slots](bug-standby-dead-source-shard-holds-up-a-copy.md)
+- [A force that was declined left healthy shards stopped](bug-standby-declined-force-stops-healthy-shards.md)
+- [Some reads at a standby still deleted all due fields each time](bug-standby-due-fields-slow-other-reads.md)
+- [A forced generation followed the tool's clock](bug-standby-forced-epochs-follow-the-tools-clock.md)
+- [A forced promotion changed a slot's function](bug-standby-forced-promotion-changes-a-slots-function.md)
+- [A standby's gateway held a repeat under `ONCE` for its whole doubt time](bug-standby-gateway-holds-a-repeat.md)
+- [A half-done restore kept a former source from turning round](bug-standby-half-done-restore-bars-turning-round.md)
+- [An interrupted pairing with a used cluster could not be finished](bug-standby-interrupted-pairing-with-a-used-cluster.md)
+- [A value of 400 MiB stalls a standby's source](bug-standby-large-value-stalls-its-source.md)
+- [A paused `quorate standby` replaced a newer standby](bug-standby-late-lead-replaces-a-newer-standby.md)
+- [A new `quorate standby` stopped a source of 0.3.0](bug-standby-new-tool-stops-a-source-of-0.3.0.md)
+- [A partial force stopped the slots that it left out](bug-standby-partial-force-stops-other-slots.md)
+- [A promotion that 0.3.0 forced left no rival](bug-standby-promotion-forced-on-0.3.0-has-no-rival.md)
+- [A replica of a waiting source counted and listed its keys](bug-standby-replica-of-a-waiting-source-counts-keys.md)
+- [A standby ran a PUBLISH that was queued before a swap](bug-standby-runs-a-queued-publish.md)
+- [A spare ended the wait of a restarted source](bug-standby-spare-vouches-for-another-shard.md)
+- [`STALEREADS` did not count behind a refused read](bug-standby-stalereads-behind-a-refusal.md)
+- [A turning round could not be repeated once its backup was whole](bug-standby-turning-after-a-whole-backup-cannot-be-repeated.md)
+- [Two pairings at once left a source that never stopped](bug-standby-two-pairings-at-once.md)
+- [A half-upgraded standby brought back a replaced function](bug-standby-upgrade-brings-back-a-function.md)
+- [A starved node was promoted, and stayed the primary](bug-starved-node-leads.md)
+- [A starved primary ran no command at all](bug-starved-primary-runs-nothing.md)
+- [Status was silent about replicas that no peer could dial](bug-status-is-silent-about-unreached-nodes.md)
+- [systemd never heard that a node was ready](bug-systemd-ready-is-dropped.md)
+- [A failover of a migration's target hid a stray deletion](bug-target-failover-hides-a-stray-deletion.md)
+- [A name that ends in a dot matched no certificate](bug-tls-absolute-name.md)
+- [A renewal with a spare expired certificate was refused](bug-tls-spare-expired-certificate.md)
+- [A storm of TLS clients that never ended was the script's fault](bug-tls-storm-never-ends.md)
+- [A transaction with a repeat overtook a shed write](bug-transaction-with-a-repeat-overtakes-a-shed-write.md)
+- [A run's first save rewrote the only copy of the last one](bug-twin-file-rewrites-its-only-value.md)
+- [Two benchmarks had not ended at their time limits](bug-two-benchmarks-did-not-end.md)
+- [A clock that could not be checked kept shards down, or deadlines refused](bug-unchecked-clock-keeps-a-shard-down.md)
+- [`quorate wait` took over 40 s after a disk had hung again and again](bug-wait-outlasts-a-hung-journal.md)
+- [Open finds in scripts, older maps and pops](open-finds-in-scripts-and-older-maps.md)
+- [Outages that were seen once, and two limits](outages-seen-once.md)
+- [Waits beside an intact copy that stay](waits-that-stay.md)
