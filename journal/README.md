@@ -179,6 +179,7 @@ These say what was measured or found at one commit.
 | Sweeps of the simulator | [clusters-that-stayed-down](clusters-that-stayed-down.md), [seeds-that-did-not-recover](seeds-that-did-not-recover.md) |
 | Readings of the code | [assumptions-checked](assumptions-checked.md), [hunt-by-reading-commands](hunt-by-reading-commands.md), [hunt-by-reading-gateway](hunt-by-reading-gateway.md), [hunt-by-reading-io](hunt-by-reading-io.md), [hunt-by-reading-storage](hunt-by-reading-storage.md) |
 | [cost-of-the-disk-fixes](cost-of-the-disk-fixes.md) | What the fixes for full and hung disks cost |
+| [cost-of-the-fixes-of-0.3.1](cost-of-the-fixes-of-0.3.1.md) | What the fixes of 0.3.1 cost, on one shard and on 540 nodes |
 | [scorecard-before](scorecard-before.txt), [scorecard-after](scorecard-after.txt) | The scorecard of health, before and after [the judging was rewritten](judging-health-from-one-table.md) |
 | [closing-checks-of-0.3.0](closing-checks-of-0.3.0.md) | Earlier reproductions, new seeds, upgrades and the manual, and a standby that repeated old changes |
 | [real-machines-for-0.3.0](real-machines-for-0.3.0.md) | What only real machines could say about 0.3.0 |

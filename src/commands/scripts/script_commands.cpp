@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/keys/digest.h"
 #include "commands/lua/engine.h"
