@@ -129,3 +129,5 @@ The first answer was to let the simulated operator recover such a shard (1e66e46
 An added timer now draws after all the others, so the kept plans have their timers back. The gap is a known issue. Its plan is in `open_plans.inc`, where `timers_in_place=1` gives it the shifted draws, and it replays with the fingerprint of the first failure.
 
 `test_the_authority_and_certificates_rotate_under_load` failed once with 185 errors, at a load average of about 110 on 32 cores. No node logged a fault, and 48 further runs at that load passed. The test did not print the errors' causes, and now does. The guess is that the unpipelined load timed out in its own process; that is not proved.
+
+`test_eviction_keeps_pace_with_large_values[hashes]` failed once under ThreadSanitizer, before its check began: the script that fills the node passed the default `script-time` of 1 s. The filler now writes the same keys in ten calls. No setting or assertion changed.

@@ -116,15 +116,16 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
     wait_until(lambda: not any(node.call("PUBSUB", "NUMPAT") for node in cluster.awake()), "the end")
 
 
+# Each call writes a tenth of a batch, since a whole batch comes near `script-time` under ThreadSanitizer.
 FILLS = {
-    "strings": "for i = 1, 5000 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EX', 600) end",
-    "beside-holds": """for i = 1, 2500 do
+    "strings": "for i = ARGV[2], 5000, 10 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EX', 600) end",
+    "beside-holds": """for i = ARGV[2], 2500, 10 do
           redis.call('SET', KEYS[1] .. i, 1, 'EX', 600)
           redis.call('SET', 'hold:' .. KEYS[1] .. i, 1, 'EX', 600)
         end""",
     "hashes": """local fields = {}
         for i = 1, 400 do fields[i] = i .. string.sub(ARGV[1], 85) end
-        for i = 1, 100 do
+        for i = ARGV[2], 100, 10 do
           redis.call('HSET', KEYS[1] .. i, unpack(fields))
           redis.call('EXPIRE', KEYS[1] .. i, 600)
         end""",
@@ -136,7 +137,8 @@ def test_eviction_keeps_pace_with_large_values(make_cluster, kind):
     node = make_cluster(shards=1, replicas=0, maxmemory="48mb", evictable_keys="cache:*").primary()
     with node.connect() as client:
         for batch in itertools.count():
-            assert client.call("EVAL", FILLS[kind], 1, f"cache:{{{batch}}}", "x" * 100) is None
+            for part in range(1, 11):
+                assert client.call("EVAL", FILLS[kind], 1, f"cache:{{{batch}}}", "x" * 100, part) is None
             if int(node.info()["evicted_keys"]):
                 break
         before = client.call("DBSIZE")
