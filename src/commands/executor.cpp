@@ -85,8 +85,10 @@ std::size_t longest_reply(const Options& options, const Command* command) {
 }
 
 // What a request may add is in its working memory and in the data at once, and the allocator rounds it up.
-Allowance allowance_for_request(const Options& options) {
-  return Allowance(std::min(options.room_for_request, SIZE_MAX / 9) * 9 / 4);
+// The limits of a request's parts add up to more than the room, so the parts also share three quarters of it.
+Allowance allowance_for_request(const Parts& parts) {
+  const std::size_t quarter = std::min(parts.options.room_for_request, SIZE_MAX / 9);
+  return {quarter * 9 / 4, parts, quarter * 3};
 }
 
 // Reading a sorted set can build its order, which an overfull shard has no room to keep.
@@ -288,7 +290,10 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   const std::size_t change_mark = parts.listening ? parts.waiters.change_mark() : 0;
   const Slot slot = request.slot.value_or(0);
   parts.current = {&session, request.slot};
-  parts.current.allowance = allowance_for_request(parts.options);
+  parts.current.allowance = allowance_for_request(parts);
+  parts.current.replies = &out;
+  parts.current.replies_before = start;
+  parts.current.script_bytes_before = script_bytes();
   if (session.stale_reads) [[unlikely]]
     parts.current.only_looks =
         !request.command->has(kAdmin | kInAnyRole) && parts.db.is_passive(request.slot);

@@ -116,6 +116,12 @@ void Executor::Parts::begin_undo(const Call& call) {
   messages_before_undo = messages.size();
 }
 
+std::size_t Executor::Parts::other_bytes() const {
+  const auto growth = [](std::size_t before, std::size_t now) { return now - std::min(now, before); };
+  return db.recorded_bytes() + growth(current.replies_before, current.replies->size()) +
+         (lua ? growth(current.script_bytes_before, lua->used_bytes()) + lua->reply_bytes() : 0);
+}
+
 void Executor::Parts::run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply) {
   // The request's gate was that of one slot, and others may be stopped for a move.
   const bool whole_shard = command.has(kRead | kWrite) && !command.has(kRunsOthers) &&

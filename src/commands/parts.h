@@ -41,7 +41,7 @@ std::string discarded_error(std::string_view why);
 // Whether an encoded reply is an error that clients take to mean "this did not happen", and so retry.
 bool is_refusal(std::string_view reply);
 
-struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
+struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::Others {
   Parts(keyspace::Keyspace& keyspace, Host& server, Options settings, const std::vector<Family>& families);
   ~Parts() override;
 
@@ -103,6 +103,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   void effect_added(Slot slot, std::string_view key, keyspace::EffectCode code) override;
   void slot_dropping(Slot slot) override;
   void push(Session& session, std::string_view message) override;
+  // The running request's effects and replies, and what its scripts have added to the interpreter.
+  std::size_t other_bytes() const override;
 
   // The request that is running.
   struct Current {
@@ -125,6 +127,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool may_have_grown = false;
     // For the data that it adds, its undo log and the running command's working memory.
     Allowance allowance{};
+    const resp::Buffer* replies = nullptr;
+    std::size_t replies_before = 0;
+    std::size_t script_bytes_before = 0;
     bool in_script = false;
     lua::TimeBudget script_budget;
     lua::TimeBudget request_budget;

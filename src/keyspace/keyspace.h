@@ -54,6 +54,7 @@ class Keyspace final : public replication::Dataset {
   bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }
   replication::Footprint written_keys() const { return written_.footprint(); }
   std::size_t recorded_bytes() const { return entry_.size() + side_entries_.size(); }
+  std::size_t undo_bytes() const { return undo_.bytes(); }
   // Between begin() and end(): logs changes until one of the next two calls. Meanwhile a change throws
   // TooManyEffects once about `limit` bytes are recorded, and Allowance::Exceeded once the changes have taken
   // more memory than is left of `allowance`.

@@ -28,10 +28,13 @@ class Undo {
   // Each of these two closes it.
   void commit();
   void roll_back();
-  // Throws Allowance::Exceeded if the log, and what the data has taken since open(), no longer fit.
+  // The log, what the data has taken since open(), and what a rollback may add to the data.
+  std::size_t bytes() const {
+    return is_open() ? own_bytes_ + allocated_bytes - std::min(allocated_bytes, data_bytes_before_) : 0;
+  }
+  // Throws Allowance::Exceeded if those bytes no longer fit.
   void check_allowance() const {
-    if (allowance_ != nullptr)
-      allowance_->require(own_bytes_ + allocated_bytes - std::min(allocated_bytes, data_bytes_before_));
+    if (allowance_ != nullptr) allowance_->require(bytes());
   }
   // Whether the data would take more memory after commit() than it did before open().
   bool has_data_grown() const;
@@ -73,7 +76,9 @@ class Undo {
 
   template <typename T>
   T* place(T value) {
-    own_bytes_ += sizeof(T) + 2 * sizeof(Step);
+    // Elements that are put back in order leave a tree's nodes half full.
+    constexpr std::size_t kAddedByRollback = 32;
+    own_bytes_ += sizeof(T) + 2 * sizeof(Step) + kAddedByRollback;
     return new (arena_.allocate(sizeof(T), alignof(T))) T(std::move(value));
   }
   void restore(const Saved& saved);

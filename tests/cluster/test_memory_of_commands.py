@@ -8,6 +8,7 @@ from harness import Error, wait_until
 pytestmark = pytest.mark.slow  # Under a sanitizer, most of a process's memory is the sanitizer's.
 
 TOTAL = 160 << 20
+RESERVE = TOTAL // 16
 DATA = 70 << 20
 ALL = 10**9
 NEAR = "0 0 500 km"
@@ -133,6 +134,19 @@ def test_no_command_on_a_large_key_passes_the_container(node, kind, width):
             if (most := node.peak()) > TOTAL:
                 over[f"{line.strip()}, {form}"] = most >> 20
     assert not over
+
+
+@pytest.mark.parametrize("count", [400_000, 500_000, 750_000, 1_100_000])
+def test_the_parts_of_a_request_fit_the_room_together(node, count):
+    """The pop fills its reply, its effects, its undo log and the interpreter, and the rollback grows the tree."""
+    with node.connect() as client:
+        for first in range(0, count, 10_000):
+            request = TYPES["zset"][0](b"%08d" % n for n in range(first, first + 10_000))
+            wait_until(lambda request=request: not isinstance(client.call(*request), Error), "room")
+    for tenths in (10, 7, 5, 4, 3):
+        pop = ("ZPOPMIN", "{a}k", count * tenths // 10 - 10)
+        send_and_drain(node, ("EVAL", "return redis.call(unpack(ARGV))", 1, "{a}k", *pop))
+        assert node.peak() <= TOTAL - RESERVE // 2
 
 
 def test_a_long_list_that_fits_can_be_exported(node):

@@ -126,7 +126,7 @@ std::string Engine::describe_failure(const Call& call) {
   if (sandbox_.stop() != Sandbox::Stop::kNone) {
     call.executor.parts().stop_script_at(sandbox_.stop() == Sandbox::Stop::kTime
                                              ? fmt::format("{} ms", to_millis(options.script_time))
-                                             : fmt::format("{} bytes of memory", options.script_memory));
+                                             : fmt::format("{} bytes of memory", sandbox_.memory_limit()));
     return call.executor.parts().stop_error;
   }
   if (lua_istable(lua_, -1) && push_field(lua_, "err", LUA_TSTRING)) {

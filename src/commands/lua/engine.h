@@ -32,6 +32,7 @@ class Engine {
 
   bool reusable() const { return sandbox_.reusable() && compiled_ <= kMaxCompiled; }
   std::size_t used_bytes() const { return sandbox_.used_bytes(); }
+  std::size_t reply_bytes() const { return context_.reply.size(); }  // Of a command that a script calls.
 
  private:
   static constexpr std::size_t kMaxCompiled = 8192;

@@ -37,6 +37,7 @@ class Sandbox {
     memory_limit_ = bytes;
     collect_at_ = std::min(collect_at_, bytes / 4 * 3);
   }
+  std::size_t memory_limit() const { return memory_limit_; }
   bool reusable() const;
   std::size_t used_bytes() const { return used_; }
 

@@ -87,6 +87,13 @@ void dispatch(lua_State* lua, Context& context, resp::Writer& reply) {
   parts.run_inside(outer, command, request.args, reply);
 }
 
+// The interpreter gives up whatever the request's commands have come to hold beyond their part.
+void share_allowance(Sandbox& sandbox, const Call& call) {
+  const std::size_t most = call.executor.options().script_memory;
+  const std::size_t left = call.allowance().left_for_others(call.db.undo_bytes());
+  sandbox.limit_memory(std::min(most, sandbox.used_bytes() + std::min(most, left)));
+}
+
 template <bool kRaises>
 int call_command(lua_State* lua) {
   constexpr std::size_t kLargestKeptBuffer = 1 << 20;
@@ -103,11 +110,15 @@ int call_command(lua_State* lua) {
   if (context.call->executor.parts().current.stopped) Sandbox::of(lua).halt();
   Sandbox::of(lua).check_running(lua);
   if (reply.overflowed()) Sandbox::of(lua).check_room(lua, SIZE_MAX);
+  share_allowance(Sandbox::of(lua), *context.call);
 
   std::string_view encoded = context.reply.view();
   const bool failed = encoded.starts_with('-');
   push_reply(lua, encoded);
-  if (context.reply.capacity() > kLargestKeptBuffer) context.reply.release();
+  if (context.reply.capacity() > kLargestKeptBuffer) {
+    context.reply.release();
+    share_allowance(Sandbox::of(lua), *context.call);
+  }
   return kRaises && failed ? lua_error(lua) : 1;
 }
 
