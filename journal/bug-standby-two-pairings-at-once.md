@@ -6,6 +6,6 @@
 
 **Cause.** The loser had already replaced the source's contact and login.
 
-**Fix.** A run changes those only while the source's slots name its standby. A run that is paused between that check and its request still replaces the contact, and then says so. That part is open. An earlier version for the contact was tried, but a node raises every version that it is given. The contact must name its side. A run that is interrupted before the logins now leaves a paired source with no contact until it is run again.
+**Fix.** A run changes those only while the source's slots name its standby. A run that is paused between that check and its request still replaces the contact, and then says so. That part was [fixed later](bug-standby-late-pairing-takes-a-newer-pairs-logins.md). An earlier version for the contact was tried, but a node raises every version that it is given. The contact must name its side. A run that is interrupted before the logins now leaves a paired source with no contact until it is run again.
 
-**Test.** `test_standby_gaps.py`, and the open `standby_late_pairing_takes_the_logins_of_a_newer_pair.py`.
+**Test.** `test_standby_gaps.py`.

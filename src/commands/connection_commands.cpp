@@ -2,12 +2,17 @@
 #include "commands/families.h"
 #include "commands/greeting.h"
 #include "commands/parts.h"
+#include "keyspace/pairing_steps.h"
 
 namespace quorate::commands {
 namespace {
 
 bool log_in(Call& call, std::string_view name, std::string_view password) {
   auto user = call.executor.parts().users.find(name);
+  // B14: a deposed source that runs 0.3.0 knows only the name under which it was given its password.
+  if (name == standby::kPeerUser && !(user && user->accepts(password))) {
+    if (auto deposed = call.executor.parts().users.find(standby::kDeposedUser)) user = std::move(deposed);
+  }
   if (!user || !user->accepts(password)) {
     // A name that is no user's may be a password that was typed in the wrong place.
     call.executor.parts().denials.add({"auth", "AUTH"}, "toplevel", user ? name : "(unknown)",

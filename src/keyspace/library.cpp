@@ -21,7 +21,7 @@ class Import final : public replication::LibraryImport {
 
   bool apply(std::string_view entry) override { return apply_entries(source_, entry); }
 
-  void describe(const SlotSet& moved, std::string& entries) const override {
+  void describe(const SlotSet& moved, bool fourth_level, std::string& entries) const override {
     const Holds before(library_value(target_, Holds::kKey)),
         after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);
     if (after.value() != before.value()) after.describe(entries);
@@ -43,7 +43,8 @@ class Import final : public replication::LibraryImport {
         describe_library_value(key, encoded(*users | moved), entries);
     });
 
-    keep_functions(moved, entries);
+    // A primary of 0.3.0 would not keep Variants up to date.
+    if (fourth_level) keep_functions(moved, entries);
 
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.

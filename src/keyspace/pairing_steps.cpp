@@ -156,6 +156,16 @@ void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side,
   }
 }
 
+Pairing shown_to_deposed(const Pairing& slot, std::uint64_t choice) {
+  if (slot.deposed.empty()) return slot;
+  const std::size_t index = choice % (slot.deposed.size() + (slot.has_rival() ? 1 : 0));
+  if (index == slot.deposed.size()) return slot;
+  const Deposed& rival = slot.deposed[index];
+  Pairing shown{.peer = rival.side, .promised = rival.by, .generation = rival.by, .deposed = slot.deposed};
+  shown.deposed.push_back({slot.peer, slot.generation});
+  return shown;
+}
+
 // No lift has been above the promise, so fencing tokens do not fall.
 Pairing paired_again(const Pairing& usual, bool is_empty) {
   return {.peer = usual.peer,

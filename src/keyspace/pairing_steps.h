@@ -21,8 +21,9 @@ inline constexpr std::string_view kDeposedUser = "quorate-deposed";
 struct Contact {
   std::vector<Address> nodes;
   std::string password;
+  std::uint64_t turn = 0;  // A later run of quorate standby has a higher one (B15). Zero from 0.3.0.
 
-  QUORATE_FIELDS(nodes, password)
+  QUORATE_FIELDS(nodes, password, turn)
   bool valid() const { return !nodes.empty(); }
 };
 
@@ -46,8 +47,9 @@ struct Step {
   feed::Lineage peer_lineage;       // For kTurn and kResume.
   std::optional<Generation> after;  // For kStop: the highest promise that the tool has reckoned with.
   std::optional<std::vector<Side>> known_peers;  // For kLead and kJoin: it may replace no other peer.
+  SlotSet spared;  // For kStop: slots that the peer has left out. Release 0.3.0 stops those too.
 
-  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage, after, known_peers)
+  QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage, after, known_peers, spared)
   bool valid() const { return kind <= Kind::kRetire && peer && peer != own; }
 };
 
@@ -101,6 +103,9 @@ SlotSet unrecovered(const Cursors& parted, feed::Lineage own);
 // What these slots do on seeing their peer's committed state.
 void meet(Pairings& pairings, Cursors& cursors, const SlotSet& slots, Side side, feed::Lineage lineage,
           const Report& peer);
+// B14: what a deposed side is shown. Release 0.3.0 heeds only a slot that names it as the peer, and a login
+// does not say whose it is. So `choice` picks the rival that is named.
+Pairing shown_to_deposed(const Pairing& slot, std::uint64_t choice);
 // B10: the pairing of a slot that a recovery has left with none. `usual` is that of the cluster's other
 // slots.
 Pairing paired_again(const Pairing& usual, bool is_empty);

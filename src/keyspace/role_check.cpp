@@ -72,7 +72,7 @@ void RoleCheck::stop_waiting() {
 std::string_view RoleCheck::take(const Step& step, const Scene& scene) {
   Pairings after = known_;
   SlotSet decided;
-  for (auto [slots, slot] : known_.of(slots_)) {
+  for (auto [slots, slot] : known_.of(slots_ - step.spared)) {
     // By these steps an operator says that the side which was asked no longer counts.
     if (step.kind == Step::Kind::kSeize || step.kind == Step::Kind::kRetire || slot.peer != step.peer)
       decided = decided | slots;

@@ -52,8 +52,8 @@ class LibraryImport {
   // Returns false if the entry is malformed.
   virtual bool apply(std::string_view /*entry*/) { return true; }
   // Appends entries that give the target the code that it lacks, and have it withhold those of `moved` that
-  // the source withholds. Applies nothing.
-  virtual void describe(const SlotSet& /*moved*/, std::string& /*entries*/) const {}
+  // the source withholds. Applies nothing. Without `fourth_level`, the next primary may run 0.3.0.
+  virtual void describe(const SlotSet& /*moved*/, bool /*fourth_level*/, std::string& /*entries*/) const {}
 };
 
 // Slots that are not served as usual. The first two sets hold only part of their keys. Each may include slots

@@ -70,7 +70,7 @@ bool InboundMove::execute() {
     if (entry->slot != kLibrarySlot) entries += entry->whole;
   }
   if (complete_ && !rest.empty()) return false;
-  if (complete_) library_->describe(transfer_.slots, entries);
+  if (complete_) library_->describe(transfer_.slots, context_.view->fourth_level, entries);
   const std::optional<Round> round = rounds_.execute(entries);
   if (!round) return false;
   if (complete_ && source_ && context_.time != 0) {

@@ -203,3 +203,16 @@ def test_a_source_stops_for_the_standby_that_won_two_pairings_at_once(make_clust
     force(rivals[codes.index(0)])
     node.resume()
     wait_until(lambda: str(node.call("SET", "a", 2)).startswith("STANDBY"), "the source to stop")
+
+
+def test_a_force_that_leaves_slots_out_stops_just_the_others_at_the_source(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=2)
+    attach(standby, source)
+    keys = [standby.key(0), standby.key(1)]
+    for side in (source, standby):
+        side.run("user", side.address, "quorate-standby", "--delete")
+    leave_one_copy(standby)
+    forced = standby.run("promote", standby.address, "--source-gone", "--yes", check=False)
+    assert "The other slots take writes" in forced.stderr and standby.call("INCR", keys[1]) == 1
+    assert source.primary().call("INCR", keys[1]).code == "STANDBY"
+    assert source.primary().call("INCR", keys[0]) == 1

@@ -3,16 +3,23 @@
 import pytest
 from fare_holds import FareHolds
 from harness import wait_until
-from test_standby import attach
+from pairs import attach, force
+from test_standby_functions import fares
+from test_standby_functions import load as load_fare
 from test_upgrade import NEW, OLD, install, levels
 
 
-def old_cluster(make_cluster):
-    cluster = make_cluster(shards=1, start=False)
+def old_nodes(make_cluster, shards=1, replicas=0):
+    cluster = make_cluster(shards=shards, replicas=replicas, start=False)
     for runner in (cluster, *cluster.nodes):
         runner.program = OLD
     cluster.start()
-    cluster.create(1, 2)
+    cluster.create(shards, replicas)
+    return cluster
+
+
+def old_cluster(make_cluster):
+    cluster = old_nodes(make_cluster, replicas=2)
     gateway = cluster.add_gateway(start=False)
     gateway.program = OLD
     gateway.start()
@@ -80,3 +87,42 @@ def test_a_standby_that_is_half_upgraded_brings_back_no_replaced_function(make_c
     standby.program = NEW
     standby.run("promote", standby.address)
     assert [standby.primary().call("FCALL", "fare", 1, key) for key in keys] == [300, 300]
+
+
+def test_a_resharding_of_a_half_upgraded_standby_keeps_no_replaced_function(make_cluster):
+    source, standby = make_cluster(shards=2, replicas=0), old_nodes(make_cluster, shards=2)
+    attach(standby, source)
+    keys = [source.key(0), source.key(1)]
+    for shard, fare in enumerate([250, 100]):
+        load_fare(source.primary(shard), fare, keys[shard])
+    heir = standby.primary(0)
+    install(standby, heir, NEW)
+    standby.run("reshard", standby.address, "--shards", 1, "--yes")
+    assert standby.primary() is heir
+    install(standby, heir, OLD)
+    for shard in (0, 1):
+        load_fare(source.primary(shard), 300, keys[shard])
+    for node in standby.nodes:
+        install(standby, node, NEW)
+    standby.program = NEW
+    source.kill()
+    force(standby)
+    assert fares(standby, keys) == [300, 300]
+
+
+@pytest.mark.parametrize("heir", ["has a new standby", "is unpaired"])
+def test_an_old_source_of_the_earlier_release_stops_whatever_its_heir_has_done(make_cluster, heir):
+    old, new = old_nodes(make_cluster), old_nodes(make_cluster)
+    attach(new, old)
+    node = old.primary()
+    node.pause()
+    force(new)
+    install(new, new.nodes[0], NEW)
+    new.program = NEW
+    if heir == "is unpaired":
+        new.run("unpair", new.address, "--yes")
+    else:
+        attach(make_cluster(shards=1, replicas=0), new, "--yes")
+    node.resume()
+    wait_until(lambda: str(node.call("SET", "a", 1)).startswith("STANDBY"), "the old source to stop")
+    assert new.call("SET", "a", 2) == "OK"

@@ -8,6 +8,7 @@
 #include "node/commands/families.h"
 #include "node/commands/feed_command.h"
 #include "node/standby/pair_keeper.h"
+#include "os/entropy.h"
 
 namespace quorate::node {
 namespace {
@@ -114,7 +115,7 @@ void administer_standby(Call& call) {
   const auto version = parse_decimal<std::uint64_t>(call[3]);
   const auto contact = decoded<standby::Contact>(call[4]);
   if (!version || !contact) return call.fail(kSyntaxError);
-  keeper_of(call).set_contact(*contact, *version);
+  if (!keeper_of(call).set_contact(*contact, *version)) return call.fail(text_of(resp::Reason::kSuperseded));
   call.reply.ok();
 }
 
@@ -128,10 +129,20 @@ std::optional<Slot> slot_asked_by(Args args) {
   return slot && *slot < kSlotCount ? slot : std::nullopt;
 }
 
+void report_to_peer(Call& call) {
+  standby::Report report = keeper_of(call).report();
+  if (call.session.user_name() == standby::kDeposedUser) {
+    report.pairings.change(report.slots, [choice = os::entropy()](standby::Pairing& slot) {
+      slot = standby::shown_to_deposed(slot, choice);
+    });
+  }
+  call.reply.bulk(encoded(report));
+}
+
 // An address may have passed to a node of a third cluster, whose data no standby may take for its source's.
 void serve_peer(Call& call) {
   standby::PairKeeper& keeper = keeper_of(call);
-  if (slot_asked_by(call.args)) return call.reply.bulk(encoded(keeper.report()));
+  if (slot_asked_by(call.args)) return report_to_peer(call);
   if (call.size() == 5 && call.is(2, "feed")) {
     if (call[4] != std::to_string(keeper.side().value))
       return call.fail("ERR This node is in another cluster");

@@ -253,13 +253,24 @@ bool PairKeeper::has_contact() const {
   return parts_.shared.values().find(node::SharedValue::Kind::kContact, kContactName) != nullptr;
 }
 
-// A new password must outrank the old one and its renewals, also if the tool's clock is behind.
-void PairKeeper::set_contact(const Contact& contact, std::uint64_t least_version) {
+// A new password must outrank the old one and its renewals, also if the tool's clock is behind. While a node
+// may run 0.3.0, versions stay near the clock, since that release takes a tool's version as it is.
+bool PairKeeper::set_contact(const Contact& contact, std::uint64_t least_version) {
   constexpr std::uint64_t kAboveUnseenRenewals = 1000;
+  constexpr std::uint64_t kAboveClocks = std::uint64_t{1} << 62;
+  constexpr std::uint64_t kVersionsOfATurn = std::uint64_t{1} << 24;
   const node::SharedValue* const known = shared(kContactName);
-  if (known != nullptr && known->value == encoded(contact)) return;
+  // Gossip may have brought this run's contact, or a renewal of it.
+  const auto is_in_force = [&] {
+    const std::optional<Contact> own = decoded<Contact>(shared(kContactName)->value.value_or(""));
+    return own && own->password == contact.password;
+  };
+  if (known != nullptr && known->value == encoded(contact)) return true;
   share_contact(contact,
-                std::max(least_version, known != nullptr ? known->version + kAboveUnseenRenewals : 0));
+                contact.turn != 0 && parts_.service.router.routing().level >= kFourthProtocolLevel
+                    ? kAboveClocks + contact.turn * kVersionsOfATurn
+                    : std::max(least_version, known != nullptr ? known->version + kAboveUnseenRenewals : 0));
+  return is_in_force();
 }
 
 void PairKeeper::share_contact(const Contact& contact, std::uint64_t version) {

@@ -33,7 +33,8 @@ class PairKeeper {
   void settle(Instant now);   // and after it.
 
   Side side() const { return keyspace::side_of(parts_.service.router.routing().cluster); }
-  void set_contact(const Contact& contact, std::uint64_t least_version);
+  // Returns false if it has the contact of a later run (B15).
+  bool set_contact(const Contact& contact, std::uint64_t least_version);
   bool has_contact() const;
   void note(const Receipt& receipt);
   // B13: the last replacement of this cluster's data that this node knows of, and whether it came after a

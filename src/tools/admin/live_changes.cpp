@@ -312,6 +312,41 @@ void require_same_rights_in_rotation(const std::string& stored, const std::strin
       shown(absl::StrJoin(rights, " ")), shown(absl::StrJoin(later_rights, " "))));
 }
 
+struct UserPlan {
+  Command action;
+  std::string rules;
+  std::string outcome;
+};
+
+UserPlan plan_change(EveryNode& nodes, const UserChange& change, const client::Access& access,
+                     const Shared& known) {
+  using Kind = UserChange::Kind;
+  if (change.kind != Kind::kApplyRules && known.version == 0) require_user(nodes, change.name);
+  Command action{change.kind == Kind::kDelete ? "DELETE" : "RESET"};
+  const std::string before = known.value ? *known.value : present_rules(nodes, change.name);
+  const std::string rules = change.kind == Kind::kApplyRules ? try_rules(nodes, change, before)
+                                                             : try_action(nodes, change.name, action);
+  if (change.name == (access.user.empty() ? "default" : access.user))
+    require_own_password(nodes, change.name, rules, access.credentials.password());
+  if (change.kind == Kind::kReset && known.value) require_no_removed_password(nodes, change.name, before);
+  if (change.kind == Kind::kReset && change.name == "default") require_same_rights_in_rotation(before, rules);
+  if (change.kind == Kind::kApplyRules) action = set_rules(rules);
+  return {action, rules,
+          fmt::format("User {} is {}", shown(change.name),
+                      change.kind == Kind::kDelete  ? "deleted"
+                      : change.kind == Kind::kReset ? "back to what the node's files say"
+                      : before.empty()              ? "new, and is set"
+                                                    : "set")};
+}
+
+UserMark mark_of(const Shared& user) {
+  UserMark mark{user.version};
+  for (const absl::string_view rule : absl::StrSplit(split_removals(user.value.value_or("")).second, ' ')) {
+    if (absl::StartsWith(rule, "#")) mark.password_rules.emplace(rule);
+  }
+  return mark;
+}
+
 // A node that the cluster counts on must not be left with a secret that the others no longer share.
 void take_step(EveryNode& nodes, const Command& command, std::string_view otherwise) {
   nodes.ask(command);
@@ -376,24 +411,26 @@ bool share_setting_after(EveryNode& nodes, const std::string& name, const std::o
 }
 
 void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access) {
-  using Kind = UserChange::Kind;
   const Shared known = read_one(nodes, "ACL", change.name);
-  if (change.kind != Kind::kApplyRules && known.version == 0) require_user(nodes, change.name);
-  Command action{change.kind == Kind::kDelete ? "DELETE" : "RESET"};
-  const std::string before = known.value ? *known.value : present_rules(nodes, change.name);
-  const std::string rules = change.kind == Kind::kApplyRules ? try_rules(nodes, change, before)
-                                                             : try_action(nodes, change.name, action);
-  if (change.name == (access.user.empty() ? "default" : access.user))
-    require_own_password(nodes, change.name, rules, access.credentials.password());
-  if (change.kind == Kind::kReset && known.value) require_no_removed_password(nodes, change.name, before);
-  if (change.kind == Kind::kReset && change.name == "default") require_same_rights_in_rotation(before, rules);
-  if (change.kind == Kind::kApplyRules) action = set_rules(rules);
-  commit_user(nodes, climb(nodes, "ACL", change.name, known, action),
-              fmt::format("User {} is {}", shown(change.name),
-                          change.kind == Kind::kDelete  ? "deleted"
-                          : change.kind == Kind::kReset ? "back to what the node's files say"
-                          : before.empty()              ? "new, and is set"
-                                                        : "set"));
+  const UserPlan plan = plan_change(nodes, change, access, known);
+  commit_user(nodes, climb(nodes, "ACL", change.name, known, plan.action), plan.outcome);
+}
+
+UserMark mark_of_user(EveryNode& nodes, const std::string& name) {
+  return mark_of(read_one(nodes, "ACL", name));
+}
+
+// It always climbs two versions, as share_setting_after() does.
+std::optional<UserMark> share_user_after(EveryNode& nodes, const UserChange& change,
+                                         const client::Access& access, const UserMark& seen) {
+  Shared known = read_one(nodes, "ACL", change.name);
+  if (mark_of(known) != seen) return std::nullopt;
+  known.all_answered = false;
+  const UserPlan plan = plan_change(nodes, change, access, known);
+  const Command last = climb(nodes, "ACL", change.name, known, plan.action);
+  if (std::ranges::any_of(nodes.nodes(), was_superseded)) return std::nullopt;
+  commit_user(nodes, last, plan.outcome);
+  return mark_of({known.version + 2, plan.rules});
 }
 
 void reload_files(EveryNode& nodes) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,19 @@ struct UserChange {
 
 void list_shared_users(EveryNode& nodes);
 void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access);
+
+// What a run has seen of a shared user. The passwords tell apart two changes that took the same version.
+struct UserMark {
+  std::int64_t version = 0;
+  std::set<std::string> password_rules;
+
+  friend bool operator==(const UserMark&, const UserMark&) = default;
+};
+UserMark mark_of_user(EveryNode& nodes, const std::string& name);
+// As share_user(), but returns nothing if someone else has changed the user since `seen`. However late its
+// requests arrive, they undo no change that began after another had ended.
+std::optional<UserMark> share_user_after(EveryNode& nodes, const UserChange& change,
+                                         const client::Access& access, const UserMark& seen);
 
 void reload_files(EveryNode& nodes);
 

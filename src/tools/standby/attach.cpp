@@ -85,15 +85,15 @@ bool is_paired_with(const Survey& source, Side standby) {
 
 // Only the standby that the source's slots name may get its logins, or the source would watch another
 // cluster.
-void exchange_logins(Region& standby, const Survey& own, Region& source, const Survey& theirs) {
-  const auto require_pair = [&] {
-    if (!is_paired_with(source.survey(), own.side))
-      throw std::runtime_error(
-          "the source has been paired or unpaired meanwhile. If it has a standby, run quorate standby for "
-          "that one again, since this run may have replaced its logins");
+void introduce(Region& standby, const Survey& own, Region& source, const Survey& theirs) {
+  const std::vector<Side> known = peers_in(own);
+  const auto has_left = [&](const Pairing& slot) {
+    return slot.peer != theirs.side && std::ranges::count(known, slot.peer) == 0;
   };
-  introduce(standby, source, theirs.own_nodes, require_pair);
-  introduce(source, standby, own.own_nodes, require_pair);
+  exchange_logins({source, theirs.own_nodes}, {standby, own.own_nodes}, [&] {
+    if (!is_paired_with(source.survey(), own.side) || standby.survey().any(has_left))
+      throw std::runtime_error("one of the clusters has been paired or unpaired meanwhile");
+  });
 }
 
 }  // namespace
@@ -149,7 +149,7 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   keep_deposed_login(standby, own, theirs.side);
   keep_deposed_login(source, theirs, own.side);
   const bool was_paired = is_paired_with(theirs, own.side);
-  if (was_paired) exchange_logins(standby, own, source, theirs);
+  if (was_paired) introduce(standby, own, source, theirs);
   if (turns) {
     const Generation promise = std::max(generation, own.highest(&Pairing::promised));
     set_aside(standby, standby.take({Step::Kind::kStop, own.side, theirs.side, promise}), theirs.cursors,
@@ -168,10 +168,10 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   Step lead{Step::Kind::kLead, theirs.side, own.side, first_generation(own, theirs)};
   lead.known_peers = peers_in(theirs);
   const Survey led = source.take(lead);
-  if (!was_paired) exchange_logins(standby, own, source, theirs);
+  if (!was_paired) introduce(standby, own, source, theirs);
   join.generation = lowest_generation(led);
   standby.take(join);
-  drop_needless_deposed_login(source, led);
+  drop_needless_deposed_login(source);
   await_catch_up(standby, source);
 }
 

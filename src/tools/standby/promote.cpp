@@ -182,7 +182,8 @@ void force(Region& target, Region* other, Generation after) {
   // The nodes check each other's clocks, and nothing checks this machine's.
   const Generation generation =
       forced_generation(own.side, peer, highest_known(own), own.micros != 0 ? own.micros : os::unix_micros());
-  target.take(
+  // Only the source can serve the slots that are left out here. Any other may take the next step unseen.
+  const Survey promised = target.take(
       {.kind = Step::Kind::kStop, .own = own.side, .peer = peer, .generation = generation, .after = after});
   try {
     target.take({Step::Kind::kSeize, own.side, peer, generation});
@@ -191,10 +192,11 @@ void force(Region& target, Region* other, Generation after) {
         fmt::format("only some slots may have been promoted, so run this again: {}", error.what()));
   }
   std::string_view fate = "stops as soon as it reaches this one";
-  // The step would also stop the slots that were left out, which only the source can serve.
-  if (other != nullptr && !target.omission()) {
+  if (other != nullptr) {
+    Step stop{Step::Kind::kStop, peer, own.side, generation};
+    stop.spared = SlotSet::all() - promised.slots;
     try {
-      other->take({Step::Kind::kStop, peer, own.side, generation}, kPatienceWithGoneSource);
+      other->take(stop, kPatienceWithGoneSource);
       fate = "has stopped. Wait until it reaches this one";
     } catch (const client::Error& error) {
       fmt::print("The old source could not be told: {}\n", error.what());

@@ -15,10 +15,11 @@ void unpair(Region& source, const std::function<void(const std::string&)>& confi
   if (!peer) throw std::runtime_error(fmt::format("{} has never had a standby", name));
   require_rights(source);
   confirm(fmt::format("WAITSTANDBY will give 0, and {} will not stop if its standby is promoted.", name));
+  const tools::UserMark login = mark_of_login(source, kPeerUser);
   keep_deposed_login(source, own, {});
   source.take({Step::Kind::kRetire, own.side, peer, own.highest(&Pairing::promised)});
   try {
-    delete_peer_login(source);
+    if (!delete_login(source, kPeerUser, login)) throw std::runtime_error("another run has changed it");
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{} is unpaired, but may still have the user {}, so run this again. As for that user: {}",
