@@ -8,6 +8,6 @@
 
 **Fix.** The check sends an invalid value, which changes nothing. A run that has raised its fence closes the connections of every other run's fence, and then reads its fence again.
 
-**Cost.** The source's user needs three rights of `CLIENT` for the second part. The rights that 0.3.0 named still do for a cut-over, which then says that it could cut no earlier run off. A delayed lifting can still pass there.
+**Cost.** The source's user needs three rights of `CLIENT` for the second part. The rights that 0.3.0 named still do for a cut-over, which then says that it could cut no earlier run off. A delayed lifting could still pass there, [until a later fix](bug-fence-is-lifted-without-the-right-to-client.md).
 
 **Test.** `test_a_request_that_arrives_late_lifts_no_later_fence`.

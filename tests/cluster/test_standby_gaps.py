@@ -216,3 +216,21 @@ def test_a_force_that_leaves_slots_out_stops_just_the_others_at_the_source(make_
     assert "The other slots take writes" in forced.stderr and standby.call("INCR", keys[1]) == 1
     assert source.primary().call("INCR", keys[1]).code == "STANDBY"
     assert source.primary().call("INCR", keys[0]) == 1
+
+
+def test_a_source_that_refuses_writes_does_not_bar_a_partial_force(make_cluster):
+    source, standby = make_cluster(shards=2), make_cluster(shards=3, replicas=0)
+    attach(standby, source)
+    key = standby.key(0)
+    leave_one_copy(source)
+    standby.primary(2).kill()
+    forced = standby.run("promote", standby.address, "--source-gone", "--yes", check=False)
+    assert "The other slots take writes" in forced.stderr and standby.call("INCR", key) == 1
+
+
+def test_a_former_standby_keeps_no_restarted_source_waiting(make_cluster):
+    source, former, unfinished = (make_cluster(shards=1, replicas=0) for _ in range(3))
+    attach(former, source)
+    take_step(source, unfinished, LEAD, generation=0)
+    source.primary().restart()
+    assert source.call("SET", "a", 1) == "OK"

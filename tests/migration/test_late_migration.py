@@ -6,7 +6,7 @@ import socket
 import threading
 
 import pytest
-from harness import QUORATE, Error, wait_until
+from harness import QUORATE, Error, quorate, wait_until
 from harness.process import Process
 from migrations import both_ways, ready, sides
 
@@ -58,6 +58,20 @@ def test_a_failover_of_the_target_hides_no_stray_write(
     wait_until(lambda: not migration.running or heir.call("GET", "wallet") != written, "an outcome")
     assert heir.call("GET", "wallet") == written
     assert migration.wait_down() == 1 and f"with {stray[0].lower()}" in migration.log()
+
+
+def test_a_copy_that_a_failover_lost_excuses_no_stray_write(make_peers, make_cluster, follow):
+    ours, (old, heir) = make_cluster(shards=1, replicas=0).nodes, make_peers(replicas=1)
+    assert ours[0].call("SET", "wallet", 100) == "OK"
+    migration = ready(follow, ours, [old])
+    migration.pause()
+    with old.connect() as connection:
+        assert connection.pipeline([("SET", "wallet", 250), ("WAIT", 1, 0)]) == ["OK", 1]
+    old.kill()
+    assert ours[0].call("SET", "hold", 1) == heir.call("REPLICAOF", "NO", "ONE") == "OK"
+    migration.resume()
+    wait_until(lambda: not migration.running or heir.call("GET", "wallet") != "250", "an outcome")
+    assert heir.call("GET", "wallet") == "250" and "with set" in migration.log()
 
 
 def test_a_target_that_restarts_with_its_keys_is_left_alone(make_peers, make_cluster, follow):
@@ -158,3 +172,21 @@ def test_a_request_that_arrives_late_lifts_no_later_fence(make_peers, make_clust
         path.passes.set()
         assert path.settled.wait(60)
         assert isinstance(peer.call("SET", "wallet", 250), Error)
+
+
+def test_a_source_that_was_fenced_before_needs_the_right_to_cut_that_run_off(
+    make_peers, make_cluster, follow
+):
+    (peer,), ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    title = peer.call("CONFIG", "GET", "proc-title-template")
+    assert peer.call("ACL", "SETUSER", "default", "-client") == "OK"
+    ready(follow, [peer], ours).finish()
+    for _ in ("fenced", "unfenced"):
+        later = follow([peer], ours, "--replace")
+        later.wait_for("fenced before.*CLIENT KILL")
+        assert later.terminate() == 1
+        quorate("unfence", peer.address)
+    assert peer.call("SET", "wallet", 250) == peer.call("ACL", "SETUSER", "default", "+client") == "OK"
+    ready(follow, [peer], ours, "--replace").finish()
+    quorate("unfence", peer.address)
+    assert peer.call("CONFIG", "GET", "proc-title-template") == title

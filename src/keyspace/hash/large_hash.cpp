@@ -1,5 +1,8 @@
 #include "keyspace/hash/large_hash.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "keyspace/heap/mover.h"
 #include "keyspace/scan_walk.h"
 #include "keyspace/undo.h"
@@ -29,6 +32,7 @@ bool LargeHash::set(const Field& field) {
   survivors_.reset();
   field_bytes_ += size_class(item->size());
   if (field.deadline != kNoDeadline) deadlines_.emplace(field.deadline, item);
+  if (is_counted(item)) ++due_;
   if (!place) {
     fields_.insert(item, hash);
     return true;
@@ -60,6 +64,7 @@ void LargeHash::save(std::string_view name, Undo* undo) {
 
 void LargeHash::release(Item* item) {
   if (item->deadline() != kNoDeadline) deadlines_.erase({item->deadline(), item});
+  if (is_counted(item)) --due_;
   survivors_.reset();
   field_bytes_ -= size_class(item->size());
   Item::destroy(item);
@@ -103,15 +108,11 @@ bool LargeHash::expire_parts(UnixMillis now, std::size_t limit, Recorder out) {
   return fields_.empty();
 }
 
-// It counts from both ends, since usually few fields are due, or nearly all that have a deadline.
 std::size_t LargeHash::count_due(UnixMillis now) const {
-  auto late = deadlines_.rbegin();
-  std::size_t steps = 0;
-  for (auto early = deadlines_.begin(); early != deadlines_.end() && early->first < now;
-       ++early, ++late, ++steps) {
-    if (late->first < now) return deadlines_.size() - steps;
-  }
-  return steps;
+  const UnixMillis before = std::exchange(counted_at_, now);
+  const auto from = [&](UnixMillis time) { return deadlines_.lower_bound(Deadline(time, nullptr)); };
+  const std::size_t between = std::distance(from(std::min(before, now)), from(std::max(before, now)));
+  return due_ = now >= before ? due_ + between : due_ - between;
 }
 
 Field LargeHash::pick_live(Random& random, UnixMillis now) const {

@@ -78,11 +78,15 @@ class LargeHash final : public Object {
 
   const std::vector<const Item*>& survivors(UnixMillis now) const;
   static Field field_of(const Item* item) { return {item->key(), item->payload(), item->deadline()}; }
+  bool is_counted(const Item* item) const { return item->expired(counted_at_); }
   void release(Item* item);
 
   HashTable<Item> fields_;
   std::set<Deadline, std::less<>, PinnedAllocator<Deadline>> deadlines_;
   std::size_t field_bytes_ = 0;
+  // So many of `deadlines_` are before `counted_at_`, so that no count passes over a field twice.
+  mutable std::size_t due_ = 0;
+  mutable UnixMillis counted_at_ = 0;
   mutable std::unique_ptr<Survivors> survivors_;  // It lasts until a field comes, goes or moves.
 };
 

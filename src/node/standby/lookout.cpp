@@ -23,7 +23,7 @@ std::optional<Report> Lookout::tick(const SlotSet& slots, Side peer, Duration ga
   std::optional<Report> report;
   for (auto& [node, line] : lines_) {
     line.link.tick(now);
-    if (std::exchange(line.link.showed_life, false)) silence_ = {}, tries_in_silence_ = 0;
+    if (std::exchange(line.link.showed_life, false) && !misdirected_) silence_ = {}, tries_in_silence_ = 0;
     if (line.asked_at == kNever || (line.link.replies.empty() && !line.link.is_broken())) continue;
     if (!report) report = read(line, peer, gap, now);
   }
@@ -73,11 +73,13 @@ std::optional<Report> Lookout::read(Line& line, Side peer, Duration gap, Instant
   }
   std::optional<Report> report = reply.type == resp::Type::kBulk ? decoded<Report>(reply.text) : std::nullopt;
   if (report && report->side == peer) {
+    misdirected_ = false;
     owners_.set(report->slots, link.node());
     left_ = left_ - report->slots;
     go_on_after(left_.empty() ? gap : Duration());
     return report;
   }
+  misdirected_ |= report.has_value();
   // B14: a source that has moved on keeps this side's password under another name.
   if (link.is_denied()) user_ = link.user() == kPeerUser ? kDeposedUser : kPeerUser;
   link.give_up(reply.is_error() ? reply.text : "it is in another cluster");

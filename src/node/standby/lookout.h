@@ -48,6 +48,9 @@ class Lookout {
   Instant ticked_at_;
   Duration silence_{};
   std::size_t tries_in_silence_ = 0;
+  // Another cluster has taken the contact's password, as when a pairing was interrupted before it had changed
+  // the contact. What that cluster says is no sign of the peer.
+  bool misdirected_ = false;
 };
 
 }  // namespace quorate::standby

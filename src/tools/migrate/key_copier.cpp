@@ -12,19 +12,11 @@ namespace {
 
 // A server closes the connection that sends it more.
 constexpr std::size_t kMaxPayloadBytes = (512 << 20) - (64 << 10);
-constexpr std::size_t kLongestSetPayload = 1024;
 // Megabytes a second for copying huge keys again. That takes about a tenth of the source's time.
 constexpr double kHugeKeysRate = 2;
 
-// Redis and Valkey take a short string faster by SET than by RESTORE.
+// M4: SET would be faster, but clients use it too. One that a failover lost would then excuse a client's.
 Command write_command(Dump& dump) {
-  if (dump.payload.size() <= kLongestSetPayload && rdb::holds_string(dump.payload) &&
-      rdb::version_of(dump.payload)) {
-    Command command{"SET", dump.key, ""};
-    command[2] = rdb::read_payload(dump.payload).strings[0];
-    if (dump.deadline > 0) command.insert(command.end(), {"PXAT", std::to_string(dump.deadline)});
-    return command;
-  }
   Command command{"RESTORE", dump.key,  std::to_string(std::max<std::int64_t>(dump.deadline, 0)),
                   "",        "REPLACE", "ABSTTL"};
   command[3] = std::move(dump.payload);

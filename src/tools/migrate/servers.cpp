@@ -25,7 +25,7 @@ bool Sightings::is_up(const ClusterNode& node) {
   return at_failure != node.last_pong;
 }
 
-void Servers::ask(const Address& address, Server& server) const try {
+void Servers::ask_once(const Address& address, Server& server) const try {
   server = {std::move(server.client), std::move(server.sightings)};
   if (!server.client) server.client.emplace(address, side_.access(), kInspectionTimeout);
   server.run = info(*server.client, "server")["run_id"];
@@ -43,10 +43,14 @@ void Servers::ask(const Address& address, Server& server) const try {
     }
   }
 } catch (const client::Error& error) {
-  // A connection that was idle may have been closed, as Sentinel does when it changes a server's role.
-  const bool stale = server.client && server.run.empty();
   server = {.sightings = std::move(server.sightings), .trouble = error.what()};
-  if (stale) ask(address, server);
+}
+
+// A connection that was idle may have been closed, as Sentinel does when it changes a server's role.
+void Servers::ask(const Address& address, Server& server) const {
+  const bool was_idle = server.client.has_value();
+  ask_once(address, server);
+  if (was_idle && !server.client) ask_once(address, server);
 }
 
 void Servers::look() {

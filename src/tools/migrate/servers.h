@@ -42,6 +42,7 @@ class Servers {
   Obstacles await_replicas();
 
  private:
+  void ask_once(const Address& address, Server& server) const;
   void ask(const Address& address, Server& server) const;
 
   const Side& side_;

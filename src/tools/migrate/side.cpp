@@ -42,6 +42,7 @@ Role::Role(client::Client& client) {
 std::vector<ClusterNode> nodes_of_cluster(client::Client& client) {
   constexpr std::size_t kFirstSlotWord = 8;
   std::vector<ClusterNode> nodes;
+  std::map<std::size_t, std::string> host_names;  // By index in `nodes`.
   const std::string lines = client.demand({"CLUSTER", "NODES"}).text;
   for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
     const std::vector<std::string> words = absl::StrSplit(line, ' ', absl::SkipWhitespace());
@@ -56,7 +57,18 @@ std::vector<ClusterNode> nodes_of_cluster(client::Client& client) {
     for (const std::string_view word : std::span(words).subspan(kFirstSlotWord)) {
       if (word.starts_with('[')) moving = moving | parse_slots(word.substr(1, word.find('-') - 1));
     }
+    const std::vector<std::string> endpoint = absl::StrSplit(words[1], ',');
+    if (endpoint.size() > 1 && !endpoint[1].empty()) host_names[nodes.size()] = endpoint[1];
     nodes.push_back({*address, self, failed, words.size() > kFirstSlotWord, moving, words[5]});
+  }
+  if (host_names.empty()) return nodes;
+  // A cluster that sends its clients to host names may have certificates for nothing else.
+  std::set<std::string> dialled;
+  for (const auto& range : client::SlotMap::fetch(client).ranges) dialled.insert(range.primary.host);
+  if (std::ranges::none_of(host_names, [&](const auto& each) { return dialled.contains(each.second); }))
+    return nodes;
+  for (const auto& [index, name] : host_names) {
+    if (!nodes[index].self) nodes[index].address.host = name;
   }
   return nodes;
 }

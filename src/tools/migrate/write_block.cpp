@@ -98,7 +98,7 @@ class RedisWriteBlock final : public WriteBlock {
 
   void check() override {
     on_each([&](const Address& address, client::Client& server) {
-      read(server);
+      if (may_be_lifted_late(address, read(server))) require_right_to_cut_off(server);
       if (!locked([&] { return tried_.contains(address); })) require_right_to_set(server);
       locked([&] { return tried_.insert(address); });
     });
@@ -108,13 +108,15 @@ class RedisWriteBlock final : public WriteBlock {
     on_each([&](const Address& address, client::Client& server) {
       locked([&] { return blocked_.insert(address); });
       const Limits found = read(server);
+      const bool must_cut_off = may_be_lifted_late(address, found);
+      if (must_cut_off) require_right_to_cut_off(server);
       const Limits own = locked([&] {
         const auto [raised, is_new] = raised_.try_emplace(address);
         if (is_new || raised->second.own != found) raised->second = {found, found.with_new_block()};
         return raised->second.own;
       });
       replace(server, found, own);
-      cut_off_earlier_runs(server);
+      if (!cut_off_earlier_runs(server) && must_cut_off) throw cannot_cut_off(server);
       if (read(server) != own) throw changed_meanwhile(server);
     });
   }
@@ -132,7 +134,9 @@ class RedisWriteBlock final : public WriteBlock {
       if (!locked([&] { return raised_.contains(address); })) return;
       const Raised raised = locked([&] { return raised_.at(address); });
       const Limits found = read(server);
-      if (found == raised.own) put_back(server, found, raised.before);
+      locked([&] { return raised_.at(address).lifting = true; });
+      if (found == raised.own)
+        put_back(server, found, raised.before, raised.lifting && !cut_off_earlier_runs(server));
       if (found != raised.own && found != raised.before) say_that_another_has(address.text());
       locked([&] { return raised_.erase(address); });
     });
@@ -149,7 +153,8 @@ class RedisWriteBlock final : public WriteBlock {
   }
   void remove() override {
     on_each([](const Address&, client::Client& server) {
-      if (const Limits found = read(server); found.blocked()) put_back(server, found, found.without_block());
+      if (const Limits found = read(server); found.has_trace())
+        put_back(server, found, found.without_block(), !cut_off_earlier_runs(server));
     });
     for (const auto& [address, server] : servers_.all()) {
       if (server.client) continue;
@@ -172,6 +177,7 @@ class RedisWriteBlock final : public WriteBlock {
   // random mark, so that a run can tell its own write block from another's.
   struct Limits {
     bool blocked() const { return replicas >= kBlockingReplicas && lag != 0; }
+    bool has_trace() const { return blocked() || title != plain_title(); }
     Limits with_new_block() const {
       const Limits plain = blocked() ? without_block() : *this;
       return {plain.replicas % kBlockingReplicas + (plain.lag != 0 ? 1 : 2) * kBlockingReplicas,
@@ -191,6 +197,7 @@ class RedisWriteBlock final : public WriteBlock {
   struct Raised {
     Limits before;  // Which may be another run's write block.
     Limits own;
+    bool lifting = false;  // A request to lift it has had no answer.
   };
 
   static Limits limits_in(const resp::Reply& pairs) {
@@ -209,12 +216,28 @@ class RedisWriteBlock final : public WriteBlock {
       throw client::RefusedError(server.address().text() + ": " + reply.text);
   }
   // M2: an earlier run may have read its own mark, and its request to lift the write block may be on its way.
-  // The rights that release 0.3.0 asked for do not allow this, and must still do for a cut-over.
-  static void cut_off_earlier_runs(client::Client& server) try {
+  // A mark stays in the title until that request has run or been cut off, so with no mark there is none.
+  bool may_be_lifted_late(const Address& address, const Limits& found) {
+    const std::lock_guard lock(mutex_);
+    const auto raised = raised_.find(address);
+    if (raised == raised_.end() || raised->second.own != found) return found.has_trace();
+    return raised->second.lifting || raised->second.before.has_trace();
+  }
+  // Returns false if it lacks the rights, which release 0.3.0 did not ask for.
+  static bool cut_off_earlier_runs(client::Client& server) try {
     close_connections(server, [](const std::string& name) { return name == kConnectionName; });
-  } catch (const client::RefusedError& error) {
-    fmt::print("Make sure that no earlier migration still runs, since none can be cut off: {}\n",
-               error.what());
+    return true;
+  } catch (const client::RefusedError&) {
+    return false;
+  }
+  static void require_right_to_cut_off(client::Client& server) {
+    if (server.call({"CLIENT", "LIST", "ID", "1"}).is_error()) throw cannot_cut_off(server);
+  }
+  static client::RefusedError cannot_cut_off(const client::Client& server) {
+    return client::RefusedError(fmt::format(
+        "{} has been fenced before, and a delayed request of that run could lift a new fence. Let the "
+        "source's user run CLIENT LIST and CLIENT KILL",
+        server.address().text()));
   }
   // Returns what the server had just before. The two go in one packet, since a full server refuses MULTI.
   static Limits exchange(client::Client& server, const Limits& limits) {
@@ -244,7 +267,8 @@ class RedisWriteBlock final : public WriteBlock {
   } catch (const client::Error& error) {
     return error.what();
   }
-  static void put_back(client::Client& server, const Limits& found, const Limits& earlier) {
+  static void put_back(client::Client& server, const Limits& found, Limits earlier, bool keeps_mark) {
+    if (keeps_mark) earlier.title = found.with_new_block().title;
     replace(server, found, earlier);
     if (const std::string trouble = save(server);
         !trouble.empty() && !info(server, "server")["config_file"].empty())
@@ -267,7 +291,7 @@ class RedisWriteBlock final : public WriteBlock {
     client::fan_out(all.size(), [&](std::size_t index) {
       auto& [address, server] = *all[index];
       try {
-        server.client->call({"CLIENT", "SETNAME", kConnectionName});
+        server.client->call({"HELLO", "2", "SETNAME", kConnectionName});  // That needs no right.
         work(address, *server.client);
       } catch (const client::Error& error) {
         server = {.trouble = error.what(), .expected = true};

@@ -66,9 +66,10 @@ class PlannedPromotion {
       // The slots that were left out would be stopped on both sides. Force is no help while the source serves
       // them all.
       if (target_.omission() && (!resumes(own_) || theirs_.any(&Pairing::is_source))) {
-        throw client::Error(
-            fmt::format("in this cluster, {}", target_.omission()->what()),
-            own_.all(&Pairing::is_standby) && theirs_.all(&Pairing::is_source) && theirs_.unchecked.empty());
+        const bool serves =
+            own_.all(&Pairing::is_standby) && theirs_.all(&Pairing::is_source) && theirs_.unchecked.empty();
+        if (serves) require_writes(std::max(patience, kPatienceBeforeForce));
+        throw client::Error(fmt::format("in this cluster, {}", target_.omission()->what()), serves);
       }
       const bool is_close = !own_.any(&Pairing::is_standby) || own_.lags_under(kMostLagToBegin) ||
                             !theirs_.any(&Pairing::is_source);
