@@ -25,3 +25,16 @@ redis-py uses one retry for each old primary, so with many shards its first call
 **The lead about a low `DBSIZE` by a fresh map.** This is from reading. A client asks the primaries at different moments, so a range that moves in between is counted twice or not at all, and no node can see that. A gateway's count is whole. Nothing was changed.
 
 **Tests.** `test_a_command_for_every_shard_is_refused_until_the_connection_has_seen_the_new_shard` in `tests/cluster/test_all_keys.py`, and `test_redis_py_7_reaches_a_shard_that_was_added_while_it_was_idle` in `tests/clients/test_scanning.py`.
+
+## Why no fix is possible for a new connection
+
+Shard A has given half of its slots to B. Three programs connect to A and send `FLUSHALL`. The first has the old map, and means all keys. The second has the new map, and will ask B once A has answered. The third means only A's keys, as Redis Cluster defines the command.
+Until A answers, all nodes have seen the same bytes from each, so A must treat them alike.
+
+| A's choice | Who is wronged |
+| --- | --- |
+| Flush A | The first keeps B's keys |
+| Flush both | The third loses acknowledged writes, and so does the second if one falls between B's two flushes |
+| Refuse, or wait for B's flush | The second and third can never flush again |
+
+The same holds for a change of functions, and for `DBSIZE`, where the sum would count B twice. Only the address that is dialled could carry a map's age, which would take a new client port on every node for every growth. Programs that were given a node's port would then be refused for good.

@@ -2,6 +2,8 @@
 
 **Found by** a model tester. Each has a script in `tests/known/bugs/`. The fixes below were weighed by reading only, and none was tried.
 
+The [first](bug-keys-repeats-a-shard-that-was-only-followed.md), the [second](bug-redis-py-repeats-a-change-of-functions.md) and the [last](bug-node-cuts-a-half-closed-batch.md) have since been fixed.
+
 | Script | Cause | Possible fix |
 | --- | --- | --- |
 | `keys_lists_a_shard_twice_after_a_restart_with_no_resharding` | `KEYS` covers the slots that a node held before its restart | To leave them out would make a client with an old map miss keys with no error. A node would need to know which slots any map gave it as a primary |

@@ -217,6 +217,7 @@ RoutingHead RoutingWriter::describe_head() const {
   if (map_.formed() && !settings_are_alike()) head.differing_settings = differing_settings(map_);
   for (const Record& record : map_.records()) {
     if (!record.revivals.empty()) head.recoveries += record.revivals.back().tenure.value;
+    if (map_.was_led_from_here(record)) head.led_from_here = head.led_from_here | record.slots | record.had;
   }
   return head;
 }

@@ -39,7 +39,7 @@ class Host {
   virtual bool has_stood_in_for(Slot /*slot*/) { return false; }
   // Whether the client's map may lack one of today's shards.
   virtual bool may_miss_a_shard(const Session& /*session*/) { return false; }
-  // Whether another primary may refuse this client for its map, after which it begins again with the first.
+  // Whether another primary has refused the running request, so that its client has begun again.
   virtual bool may_start_over(const Session& /*session*/) { return false; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;

@@ -15,6 +15,7 @@
 #include "commands/notifier.h"
 #include "commands/once.h"
 #include "commands/publisher_order.h"
+#include "commands/scripts/function_change.h"
 #include "commands/shard_backlog.h"
 #include "commands/table.h"
 #include "commands/tracker.h"
@@ -178,10 +179,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
   HotKeys hot_keys{table, options.seed};
   std::unique_ptr<lua::Engine> lua;  // Null until a script needs it.
   std::uint64_t script_eviction_cursor = 0;
-  struct {
-    std::size_t digest = 0;
-    Instant at;
-  } last_function_change;
+  FunctionChange last_function_change;
   std::array<std::pair<std::uint64_t, std::uint64_t>, 4096> sketch_counts{};  // PFCOUNT's, each with a hash.
 };
 

@@ -73,7 +73,7 @@ bool CommandHost::may_miss_a_shard(const commands::Session& session) {
 }
 
 bool CommandHost::may_start_over(const commands::Session& session) {
-  return parts_.dispatcher.checks().lost_slots().may_start_over(static_cast<const Connection&>(session));
+  return static_cast<const Connection&>(session).is_starting_over();
 }
 
 bool CommandHost::may_evict(Slot slot) { return !parts_.imports.under_way() && is_open(slot, true); }

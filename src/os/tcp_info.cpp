@@ -7,11 +7,22 @@
 #include <algorithm>
 
 namespace quorate::os {
+namespace {
 
-SegmentCounts segment_counts(int socket) {
+tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info : tcp_info{};
+}
+
+}  // namespace
+
+Duration time_since_input(int socket) {
+  return std::chrono::milliseconds(info_of(socket).tcpi_last_data_recv);
+}
+
+SegmentCounts segment_counts(int socket) {
+  const tcp_info info = info_of(socket);
   return {info.tcpi_data_segs_out,
           info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups)};
 }

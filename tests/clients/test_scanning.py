@@ -225,25 +225,30 @@ def test_redis_py_7_changes_functions_at_every_shard_though_it_starts_over(make_
         assert "already exists" in str(client.call("FUNCTION", "LOAD", LIBRARY.replace("1", "2")))
 
 
-def test_a_restarted_node_lets_redis_py_start_over_only_after_a_growth(make_cluster):
-    cluster = make_cluster(shards=1, replicas=2, spares=3)
+def test_redis_py_may_repeat_a_change_only_while_another_primary_awaits_it(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=1)
+    first, second = cluster.primary(0), cluster.primary(1)
+    load, delete = ("FUNCTION", "LOAD", LIBRARY), ("FUNCTION", "DELETE", "fares")
+    with contextlib.ExitStack() as stack:
 
-    def repeats_at_a_restarted_primary():
-        node = cluster.replicas(0)[0]
-        node.kill()
-        node.start()
-        cluster.wait_healthy()
-        wait_until(lambda: node.call("CLUSTER", "FAILOVER") == "OK")
-        wait_until(lambda: node.call("FUNCTION", "FLUSH") == "OK")
-        with node.connect() as client:
+        def connect(node):
+            client = stack.enter_context(node.connect())
             assert client.call("CLIENT", "SETINFO", "lib-name", "redis-py") == "OK"
-            first, second = client.pipeline([("FUNCTION", "LOAD", LIBRARY)] * 2)
-        assert f"name={first}" in LIBRARY
-        return first == second
+            return client
 
-    assert not repeats_at_a_restarted_primary()
-    cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
-    assert repeats_at_a_restarted_primary()
+        older = [connect(second), connect(second)]
+        cluster.run("reshard", cluster.address, "--shards", 3, "--yes")
+        first.kill()  # Its next run has not seen the growth.
+        first.start()
+        cluster.wait_healthy()
+        wait_until(lambda: first.call("FUNCTION", "FLUSH") == "OK")
+        for change, reply, error in (load, "fares", "already exists"), (delete, "OK", "not found"):
+            old = older.pop()
+            assert connect(first).call(*change) == reply
+            assert error in str(connect(first).call(*change))
+            assert old.call(*change).code == "CLUSTERDOWN"
+            assert connect(first).call(*change) == old.call(*change) == reply
+            assert error in str(connect(first).call(*change)) and error in str(old.call(*change))
 
 
 def test_clients_that_keep_their_first_map_list_every_key_after_reshardings(make_cluster):

@@ -220,7 +220,6 @@ def test_a_resharding_that_a_disk_cannot_hold_is_refused(on_small_disks):
     assert "no room for its snapshots" in result.stderr and len(cluster.status()["shards"]) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open bug")
 def test_a_plan_does_not_pass_over_the_small_disk_of_a_replica_that_answers_late(on_small_disks):
     cluster = on_small_disks("32m", shards=2, node_timeout="60s", evict_after="60s", slow_margin="10s")
     for n in range(40):
@@ -228,7 +227,23 @@ def test_a_plan_does_not_pass_over_the_small_disk_of_a_replica_that_answers_late
     primary, replica = cluster.primary(0), cluster.replicas(0)[-1]
     leave_free(replica, 8 << 20)
     replica.pause()
-    assert cluster.run("reshard", primary.address, "--shards", 1, "--plan", check=False).returncode != 0
+    result = cluster.run("reshard", primary.address, "--shards", 1, "--plan", check=False)
+    assert result.returncode != 0 and "a replica's disk" in result.stderr and replica.address in result.stderr
+
+
+def test_a_restore_and_a_growth_count_on_no_disk_that_they_could_not_measure(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=1, spares=2)
+    assert cluster.call("SET", "key", VALUE) == "OK"
+    primary, replica = cluster.copies()
+    spare = next(node for node in cluster.nodes if node not in (primary, replica))
+    cluster.run("backup", primary.address, folder / "backup")
+    for silent, (verb, *words) in [
+        (spare, ("reshard", "--shards", 2, "--yes")),
+        (replica, ("restore", folder / "backup", "--replace", "--yes")),
+    ]:
+        assert silent.call("ACL", "SETUSER", "default", "-quorate|sizes") == "OK"
+        result = cluster.run(verb, primary.address, *words, check=False)
+        assert "cannot tell whether the data fits" in result.stderr and silent.address in result.stderr
 
 
 def test_a_node_measures_its_disk_for_each_plan(on_small_disks):

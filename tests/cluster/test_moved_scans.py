@@ -1,5 +1,6 @@
 """A client that asks each primary of its map misses no key, however old that map is."""
 
+import shutil
 import threading
 
 import pytest
@@ -73,33 +74,45 @@ def replace(cluster, shard, node, spare):
     cluster.wait_healthy()
 
 
-def restart_and_move(cluster, mover, other):
+def restart_and_move(cluster, mover, other, emptied=False):
     """A node of shard 0 takes the place of one of shard 1."""
     (spare,) = set(cluster.nodes) - set(cluster.copies(0) + cluster.copies(1))
     replace(cluster, 0, mover, spare)
-    wait_until((mover.dir / "slots").exists, "the node to note its slots")
     cluster.stop([mover])
+    if emptied:
+        shutil.rmtree(mover.dir)
     mover.rack = cluster.primary(0).rack  # So it is the copy that its shard lets go.
     cluster.start([mover])
-    wait_until(lambda: "this node holds no shard now" in mover.log(), "the node to be a spare", 90)
+    wait_until(lambda: emptied or "this node holds no shard now" in mover.log(), "the node to be a spare", 90)
     cluster.wait_healthy()
     replace(cluster, 1, other, mover)
 
 
-def test_a_node_that_restarts_and_leads_another_shard_still_scans_its_old_slots(make_cluster):
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_node_that_restarts_and_leads_another_shard_still_scans_its_old_slots(make_cluster, emptied):
     cluster = filled(make_cluster, shards=2, replicas=0, spares=1)
     old_map = [cluster.primary(0), cluster.primary(1)]
-    restart_and_move(cluster, *old_map)
+    restart_and_move(cluster, *old_map, emptied)
     assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
     assert sorted(list_keys(cluster.primary(0))) == sorted(key for key in KEYS if cluster.shard_of(key) == 0)
     assert sorted(list_keys(cluster.primary(1))) == sorted(KEYS)
 
 
-def test_a_node_that_restarts_and_follows_another_shard_still_lists_its_old_slots(make_cluster):
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_node_that_restarts_and_follows_another_shard_still_lists_its_old_slots(make_cluster, emptied):
     cluster = filled(make_cluster, shards=2, replicas=1, spares=1, racks=5)
     old_map = [cluster.primary(0), cluster.primary(1)]
-    restart_and_move(cluster, old_map[0], cluster.replicas(1)[0])
+    restart_and_move(cluster, old_map[0], cluster.replicas(1)[0], emptied)
     assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
+
+
+def test_a_node_that_only_followed_a_shard_does_not_list_it_once_it_leads_another(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=1, spares=1, racks=5)
+    mover, primary = cluster.replicas(0)[0], cluster.primary(1)
+    restart_and_move(cluster, mover, cluster.replicas(1)[0])
+    assert mover.call("CLUSTER", "FAILOVER") == "OK"
+    cluster.wait_for_heir(1, primary)
+    assert sorted(list_keys(cluster.primary(0)) + list_keys(mover)) == sorted(KEYS)
 
 
 def test_a_scan_goes_on_at_a_copy_that_once_held_another_shard(make_cluster):

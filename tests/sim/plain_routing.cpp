@@ -16,8 +16,11 @@ class PlainRoutingBuilder {
   void build() {
     routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
     routing_.recovered_ms = map_.roll().recovered_ms();
-    for (const Record& record : map_.records())
+    for (const Record& record : map_.records()) {
       routing_.recoveries += record.revivals.empty() ? 0 : record.revivals.back().tenure.value;
+      if (map_.was_led_from_here(record))
+        routing_.led_from_here = routing_.led_from_here | record.slots | record.had;
+    }
     routing_.current_epoch = map_.top_epoch();
     routing_.level = map_.level();
     if (!map_.formed()) return add_node(map_.self().id, &map_.self());

@@ -7,7 +7,7 @@ using cluster::Record;
 std::uint64_t Records::cold_floor_of(Epoch epoch) const {
   const std::uint64_t number = cluster::ballot_number_of(epoch);
   const std::uint64_t seen = *std::prev(cold_floors_.upper_bound(number));
-  return std::max(seen, cluster::million_of(std::min(number, cluster::kFirstClockNumber)));
+  return std::max(seen, cluster::million_of(std::min(number, cluster::kFirstSlowNumber)));
 }
 
 void Records::claimed(const cluster::Proposal& claim) {

@@ -154,11 +154,17 @@ bool goal_reached(const Map& map) {
                              [&](const Goal::Share& share) { return map.record(share.shard) != nullptr; });
 }
 
+std::size_t copies_needed(const Map& map, const Census& census, const Transfer& transfer) {
+  const Record* target = map.record(transfer.to);
+  // The nodes of a shard that retires may be the only spares that the target will ever get.
+  if (!target || (!map.goal().has(transfer.from) && !target->has_no_slots())) return 0;
+  return std::min<std::size_t>(census.shards.at(transfer.from).in_sync, map.copies());
+}
+
 bool awaits_spare(const Map& map, const Census& census, const Transfer& transfer) {
   const auto target = census.shards.find(transfer.to);
-  return target != census.shards.end() && target->second.record && target->second.record->has_no_slots() &&
-         target->second.holders.size() <
-             std::min<std::size_t>(census.shards.at(transfer.from).in_sync, map.copies());
+  return target != census.shards.end() &&
+         target->second.holders.size() < copies_needed(map, census, transfer);
 }
 
 bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
@@ -198,7 +204,7 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
   };
   for (const Transfer& transfer : transfers_to(map, goal.shares)) {
     if (busy.size() >= 2 * kMovesAtOnce || !ready(transfer.from) || !ready(transfer.to) ||
-        awaits_spare(map, census, transfer))
+        census.shards.at(transfer.to).in_sync < copies_needed(map, census, transfer))
       continue;
     const Record& source = *map.record(transfer.from);
     directives.push_back({source.primary().node,

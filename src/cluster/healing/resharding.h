@@ -26,7 +26,9 @@ std::vector<Transfer> transfers_to(const Map& map, const std::vector<Goal::Share
 
 bool goal_reached(const Map& map);
 
-// Whether the target is a new shard that has fewer nodes than those slots have copies now.
+// How many copies the target must have in sync for the next range, so that no slot loses one by moving.
+std::size_t copies_needed(const Map& map, const Census& census, const Transfer& transfer);
+// Whether the target has fewer nodes than that.
 bool awaits_spare(const Map& map, const Census& census, const Transfer& transfer);
 
 // Adds the next steps towards the map's goal. Returns false if it has been reached.

@@ -128,12 +128,12 @@ void Renewer::start_afresh(Renewal& renewal) const {
                         return map_.has_heard(node);
                       });
   const auto number_after =
-      map_.level() >= kThirdProtocolLevel && !proved ? number_for_unproved_renewal : number_for_cold_renewal;
-  // Hosts often boot with their clocks in local time, and a later recovery must pass these numbers (D3).
-  constexpr std::uint64_t kMillisPerDay = 86'400'000;
-  const std::uint64_t lag = renewal.sound && !map_.roll().survivors ? kMillisPerDay : 0;
-  const std::uint64_t unix_ms = log_.unix_ms() - std::min(lag, log_.unix_ms());
-  renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, unix_ms, random_);
+      map_.level() >= kFourthProtocolLevel && !proved ? number_for_unproved_renewal : number_for_cold_renewal;
+  // Nodes know the renewal of a roll with no `cold_from` only by its million.
+  const std::uint64_t top = renewal.ballot_number;
+  if (map_.roll().cold_from == 0 && follows_clock(top, renewal.level) && top < kFirstClockNumber)
+    renewal.ballot_number = million_of(top) + kBallotsPerColdStart;
+  renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);

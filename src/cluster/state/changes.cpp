@@ -206,12 +206,20 @@ void step_as_target(const Map& map, Change& change, bool may_add, Epoch epoch) {
   }
 }
 
+void note_leader(const Map& map, Record& record, const NodeEntry& leader) {
+  if (map.level() < kFourthProtocolLevel) return;
+  const NodeEntry* old = map.node(record.primary().node);
+  if (old && record.leaders.empty()) record.note_leader(old->address);
+  record.note_leader(leader.address);
+}
+
 // The proposer at the head of a new tenure. The old primary is left out.
 Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
                   std::string_view why) {
   Change change{base};
   Record& record = change.record;
   record.tenure = Tenure(epoch.value);
+  note_leader(map, record, self);
   record.appointed = false;
   record.alone = {};
   record.eligible.clear();
@@ -247,6 +255,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
   if (wanted_changes.retire && base.has_no_slots()) {
     note(change, EventKind::kMove, base.primary().node,
          "it has no slots left, and retires; its nodes become spares");
+    note_leader(map, change.record, map.self());
     change.record.in_sync.clear();
     change.record.eligible.clear();
     change.record.logger.reset();

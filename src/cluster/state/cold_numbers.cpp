@@ -19,8 +19,18 @@ std::uint64_t clock_number(std::uint64_t unix_ms) {
   return std::clamp(unix_ms / 10, kFirstClockNumber, kLastClockNumber);
 }
 
+constexpr std::uint64_t slowed(std::uint64_t number) {
+  return kFirstSlowNumber + (number - kFirstClockNumber) / 4;
+}
+static_assert(slowed(kLastClockNumber) + 1'000'000 * 2 * kStepWithoutClock < kFirstClockNumber);
+
+// By the clock that the numbers from `top` on follow.
+std::uint64_t clock_number_after(std::uint64_t top, std::uint64_t unix_ms) {
+  return top < kFirstClockNumber ? slowed(clock_number(unix_ms)) : clock_number(unix_ms);
+}
+
 bool is_behind(std::uint64_t unix_ms, std::uint64_t top, std::uint64_t lead) {
-  return clock_number(unix_ms) != unix_ms / 10 || clock_number(unix_ms) + lead < top;
+  return clock_number(unix_ms) != unix_ms / 10 || clock_number_after(top, unix_ms) + lead < top;
 }
 
 }  // namespace
@@ -29,17 +39,16 @@ std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, st
                                       Random& random) {
   if (follows_clock(top, level) && !QUORATE_BROKEN("D3_cold_by_clock")) {
     const std::uint64_t step = is_behind(unix_ms, top, kLongestLead) ? kStepWithoutClock : kLeastColdStep;
-    return next_open_number(std::max(clock_number(unix_ms), top + step + random.below(step)));
+    return next_open_number(std::max(clock_number_after(top, unix_ms), top + step + random.below(step)));
   }
   return next_open_number(million_of(top) + kBallotsPerColdStart + random.below(kBallotsPerColdStart / 2));
 }
 
 std::uint64_t number_for_unproved_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
                                           Random& random) {
-  // A clock that is plainly wrong would only take away the lead that a later recovery has over the millions.
   const bool plausible = clock_number(unix_ms) == unix_ms / 10;
   return std::max(number_for_cold_renewal(top, level, unix_ms, random),
-                  plausible ? next_open_number(clock_number(unix_ms)) : 0);
+                  plausible ? next_open_number(clock_number_after(top, unix_ms)) : 0);
 }
 
 std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,

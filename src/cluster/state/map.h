@@ -99,7 +99,8 @@ class Map {
 
   // The copy's node is FAIL, or has since said that it holds another copy.
   bool gone(const Member& member) const;
-  const Record* recorded(const NodeId& node) const;  // A record that names any copy of the node.
+  const Record* recorded(const NodeId& node) const;    // A record that names any copy of the node.
+  bool was_led_from_here(const Record& record) const;  // From this node's address, now or earlier.
   std::size_t live_copies(const Record& record) const;
   // Some node has exposed a tenure of the shard, and no recovery has followed (F6).
   bool is_exposed(const Record& record) const;

@@ -28,6 +28,8 @@ Motion motion_between(const Record* base, const Record& record) {
     if (!kept) motion.admitted.push_back(member);
   }
   if (record.sidelined != base->sidelined) motion.sidelined = record.sidelined;
+  if (record.leaders.size() > base->leaders.size())
+    motion.leaders.assign(record.leaders.begin() + std::ssize(base->leaders), record.leaders.end());
   return result_of(motion, base) == record ? motion : Motion{.whole = record};
 }
 
@@ -48,6 +50,7 @@ std::optional<Record> result_of(const Motion& motion, const Record* held) {
   record.in_sync.front().since = motion.since;
   if (motion.order.front() != 0) record.tenure = Tenure(record.epoch.value);
   if (motion.sidelined) record.sidelined = *motion.sidelined;
+  record.leaders.insert(record.leaders.end(), motion.leaders.begin(), motion.leaders.end());
   return record.valid() && (check_of(record) == motion.check || any_base) ? std::optional(std::move(record))
                                                                           : std::nullopt;
 }

@@ -15,13 +15,19 @@ struct Motion {
   std::vector<Member> admitted;
   std::optional<std::vector<Sidelined>> sidelined;  // If that changes.
   std::optional<Record> whole;                      // In place of all the rest, if anything else changes.
+  std::vector<std::uint32_t> leaders;               // From level 4: those that follow the base's.
 
   ShardId shard() const { return shard_of(whole ? whole->epoch : base); }
   Epoch epoch() const { return whole ? whole->epoch : make_epoch(ballot_number_of(base) + steps, shard()); }
 
-  QUORATE_FIELDS(base, steps, order, check, since, admitted, sidelined, whole)
+  QUORATE_FIELDS(base, steps, order, check, since, admitted, sidelined, whole, leaders)
   bool valid() const { return whole || (steps > 0 && steps < (1ULL << 50)); }
 };
+
+inline void encode(ByteWriter& out, const Motion& motion) {
+  constexpr std::size_t kThirdLevelFields = 8;
+  encode_trimmed(out, motion, kThirdLevelFields);
+}
 
 Motion motion_between(const Record* base, const Record& record);
 // It depends on these two alone (S20). None if `held` is not the motion's base.

@@ -15,6 +15,7 @@
 #include "base/protocol.h"
 #include "cluster/state/record.h"
 #include "cluster/state/standing.h"
+#include "cluster/state/trimmed.h"
 #include "cluster/state/vitals.h"
 #include "replication/control.h"
 
@@ -129,17 +130,9 @@ struct NodeEntry {
   friend bool operator==(const NodeEntry&, const NodeEntry&) = default;
 };
 
-// The fields that level 4 added are numbers, and are nearly always zero. Those at the end are then left out,
-// so that they cost a large cluster's gossip nothing.
 inline void encode(ByteWriter& out, const NodeEntry& entry) {
   constexpr std::size_t kThirdLevelFields = 29;
-  std::string body;
-  ByteWriter fields(body);
-  std::apply([&](const auto&... field) { (encode(fields, field), ...); }, entry.fields());
-  for (std::size_t left = std::tuple_size_v<decltype(entry.fields())>;
-       left > kThirdLevelFields && body.back() == 0; --left)
-    body.pop_back();
-  out.string(body);
+  encode_trimmed(out, entry, kThirdLevelFields);
 }
 
 using Label = std::string NodeEntry::*;  // Its zone, rack or host.

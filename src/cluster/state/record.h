@@ -7,9 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/slots.h"
+#include "cluster/state/trimmed.h"
 #include "cluster/state/version.h"
 #include "replication/control.h"
 
@@ -28,6 +30,7 @@ constexpr ShardId shard_of(Epoch epoch) {
 using replication::AckAfter;
 
 inline constexpr std::size_t kMaxRevivals = 8;
+inline constexpr std::size_t kMaxLeaders = 64;
 // Ballots that ask for promises use only every fourth number. Those between are reserved for primaries (S16).
 inline constexpr std::uint64_t kBallotStride = 4;
 constexpr std::uint64_t next_open_number(std::uint64_t after) {
@@ -120,17 +123,28 @@ struct Record {
     return find(node) || logged_by(node) || std::ranges::count(eligible, node, &Member::node) > 0;
   }
   bool appointed = false;  // From level 3: an operator has asked for this tenure, so no rebalancing ends it.
+  // From level 4: hashes of the addresses from which it has been led, oldest first. Clients' maps may still
+  // name them, whichever node is there now. It is empty until the first tenure ends.
+  std::vector<std::uint32_t> leaders;
+
+  bool was_led_from(const Address& address) const;
+  void note_leader(const Address& address);
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived, eligible, shown, had, logger, anchor, appointed)
+                 ack_after, outlived, eligible, shown, had, logger, anchor, appointed, leaders)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&
            sidelined.size() <= kMaxReplicas && eligible.size() <= kMaxReplicas &&
-           ack_after <= AckAfter::kMemory;
+           leaders.size() <= kMaxLeaders && ack_after <= AckAfter::kMemory;
   }
   friend bool operator==(const Record&, const Record&) = default;
 };
+
+inline void encode(ByteWriter& out, const Record& record) {
+  constexpr std::size_t kThirdLevelFields = 18;
+  encode_trimmed(out, record, kThirdLevelFields);
+}
 
 inline void keep_latest(std::map<ShardId, Record>& records, const Record& record) {
   Record& latest = records[record.shard()];

@@ -1,5 +1,4 @@
 // FCALL and FUNCTION.
-#include <absl/hash/hash.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -20,9 +19,9 @@ namespace {
 using namespace functions;  // NOLINT(google-build-using-namespace)
 using Kind = LibrarySlot::Kind;
 
-constexpr Duration kTimeToStartOver = 30s;
-
-std::size_t digest_of_change(const Call& call) { return absl::HashOf(call.command.id, call[2]); }
+std::uint64_t digest_of_change(const Call& call) {
+  return FunctionChange::digest_of(call.command, call.args);
+}
 
 void note_change(const Call& call) {
   call.executor.parts().last_function_change = {digest_of_change(call), call.executor.parts().now};
@@ -32,8 +31,7 @@ void note_change(const Call& call) {
 // that would stop it before it reaches the other shards.
 bool is_starting_over(const Call& call) {
   const Executor::Parts& parts = call.executor.parts();
-  return parts.last_function_change.digest == digest_of_change(call) &&
-         parts.now < parts.last_function_change.at + kTimeToStartOver &&
+  return parts.last_function_change.is_recent(digest_of_change(call), parts.now) &&
          parts.host.may_start_over(call.session);
 }
 

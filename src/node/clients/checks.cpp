@@ -206,7 +206,7 @@ inline Verdict Checks::check_coverage(const Offer& offer) {
       !lost_slots_.could_mislead(offer.client, offer.request) ||
       !executor_.permits(offer.client, offer.request)) [[likely]]
     return Run{};
-  return Refuse{lost_slots_.send_for_map(offer.client, *offer.request.command, offer.now)};
+  return Refuse{lost_slots_.send_for_map(offer.client, offer.request, offer.now)};
 }
 
 [[gnu::always_inline]] inline Verdict Checks::check_gate(const Offer& offer) {

@@ -79,6 +79,9 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     // The place in its input of the last request that waited for a check of its login, and when it began to.
     std::optional<std::uint64_t> login_check_position;
     Instant login_check_since;
+    // The place of the last change of functions about which other primaries were asked, and what they said.
+    std::optional<std::uint64_t> asked_change_position;
+    bool change_was_refused = false;
     net::Linger linger;
     std::string share_of;  // The user as whom it took another's place, whoever it has become since.
     std::string library_name;
@@ -95,6 +98,14 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool is_being_shed() const { return claim && claim->sheds(position); }
   bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
   bool is_of_migration() const { return extras_or_null && !extras_or_null->migration.empty(); }
+  // redis-py fetches the map after each CLUSTERDOWN, but at one node only, so the others cannot see that.
+  bool fetches_map_when_told() const {
+    return extras_or_null && extras_or_null->library_name.starts_with("redis-py");
+  }
+  bool is_starting_over() const {
+    return extras_or_null && extras_or_null->asked_change_position == position &&
+           extras_or_null->change_was_refused;
+  }
   std::uint64_t input_end() override;
   void let_go(std::size_t size) override;
   void let_oldest_withheld_go();

@@ -5,7 +5,6 @@
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
-#include "os/peer_end.h"
 #include "os/socket.h"
 #include "resp/errors.h"
 
@@ -197,11 +196,12 @@ void Dispatcher::note_answered_elsewhere(Connection& client) {
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
-  // The element may have come while the pop was unread or waited for its turn, after its consumer had left.
-  if (request.command != nullptr && request.command->has(commands::kBlocking) &&
-      request.command->has(commands::kWrite) && !client.in_multi &&
-      os::peer_end(client.fd()) >= os::PeerEnd::kPerhapsGone) [[unlikely]]
-    return finish(client), false;
+  if (request.command != nullptr && request.command->has(commands::kBlocking | commands::kForEveryShard))
+      [[unlikely]] {
+    if (supplies_.may_pop_for_nobody(client, request)) return finish(client), false;
+    if (LateAnswer answer = ask_about_change(client, request, now_))
+      return defer(client, std::move(answer)), false;
+  }
   Checks::Offer offer{client, request, executor_.need(client, request), now_};
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && offer.need.access == Access::kRead && !executor_.permits(client, request))
@@ -240,6 +240,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   executing_ = &client;
   executed_request_ = &request;
   const bool may_repeat = repeats_.note(client, request, now_);
+  const std::size_t keys_before = supplies_.keys_beside(request);
   commands::Outcome outcome = executor_.execute(client, request, out);
   if (executor_.has_messages()) [[unlikely]]
     outcome.entries = executor_.route_messages(outcome.entries, mark, out);
@@ -252,7 +253,10 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   if (need.confirmed()) {
     barrier = replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome));
   }
-  if (outcome.wrote) first_write_.wrote(barrier);
+  if (outcome.wrote) {
+    first_write_.wrote(barrier);
+    supplies_.note_write(client, request, keys_before);
+  }
   // B5: a write that finds its work done, or gets a stored reply, relies on an earlier one.
   if (outcome.wrote || need.repeats || (offer.writes() && !out.view().substr(mark).starts_with('-'))) {
     if (replica_.leading() && !client.gateway) client.written.note(replica_.view()->shard, replica_.end());

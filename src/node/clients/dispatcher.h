@@ -12,6 +12,7 @@
 #include "node/clients/repeats.h"
 #include "node/clients/sender.h"
 #include "node/clients/slow_log.h"
+#include "node/clients/supplies.h"
 #include "resp/load_notice.h"
 #include "serving/service.h"
 
@@ -39,12 +40,15 @@ class Dispatcher {
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
   // Takes one SCAN or KEYS, and its bytes. Empty if it is to run here now.
   std::function<LateAnswer(Connection&, const commands::Prepared&, std::string_view, Instant)> list_keys;
+  // Takes a command for every shard at a primary. Empty if it is to run now.
+  std::function<LateAnswer(Connection&, const commands::Prepared&, Instant)> ask_about_change;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
   FirstWrite& first_write() { return first_write_; }
   // The backlog that comes now is an outage's, and is not shed.
   void excuse_backlog(Instant now) { scheduler_.excuse(now); }
+  Supplies& supplies() { return supplies_; }
   Checks& checks() { return checks_; }
 
   // These are safe inside the executor.
@@ -158,6 +162,7 @@ class Dispatcher {
   FirstWrite first_write_;
   Checks checks_;
   Repeats repeats_;
+  Supplies supplies_{executor_};
 };
 
 }  // namespace quorate::node

@@ -11,15 +11,6 @@ namespace {
 // For the new owner to serve the slots, for every node's map to say so, and for a client to act on that map.
 constexpr Duration kNewsTakes = 2s;
 
-// redis-py fetches the map after each CLUSTERDOWN, but at one node only, so the others cannot see that.
-bool fetches_map_when_told(const Connection& client) {
-  return client.extras_or_null && client.extras_or_null->library_name.starts_with("redis-py");
-}
-
-bool has_given_slots_away(const cluster::Routing::Shard& shard) {
-  return !shard.slots.empty() && !(shard.had - shard.slots).empty();
-}
-
 }  // namespace
 
 void LostSlots::update(const replication::View& view, bool leading, Instant now) {
@@ -39,7 +30,6 @@ void LostSlots::update(const cluster::Routing& routing, Instant now) {
     owned += shard.slots.size();
   }
   if (owners_.empty() && owned < kSlotCount) return;
-  if (owners_.empty()) may_have_grown_before_ = std::ranges::any_of(routing.shards, has_given_slots_away);
   std::ranges::sort(owners);
   if (!owners_.empty() && !std::ranges::includes(owners_, owners)) shards_changed_at_ = now;
   owners_ = std::move(owners);
@@ -56,10 +46,11 @@ SlotSet LostSlots::of_shard(const replication::View& view, const cluster::Routin
 // which is safer than that another client misses them.
 SlotSet LostSlots::covered(const commands::Prepared& request, const replication::View* view,
                            const cluster::Routing& routing) const {
-  if (view == nullptr) return led_;
+  const SlotSet past = led_ | inherited_ | routing.led_from_here;
+  if (view == nullptr) return led_.empty() ? SlotSet() : past;
   const commands::Command& command = *request.command;
   const SlotSet own = of_shard(*view, routing);
-  const SlotSet all = own | led_ | inherited_;
+  const SlotSet all = own | past;
   // A scan that began at another copy of the shard has none of this node's past.
   return !continues_scan(command, request.args, all) && continues_scan(command, request.args, own) ? own
                                                                                                    : all;
@@ -70,14 +61,14 @@ bool LostSlots::may_miss_a_shard(const Connection& client) const {
   return client.map_shown_at < shards_changed_at_ && !client.gateway && !client.is_of_migration();
 }
 
-bool LostSlots::may_start_over(const Connection& client) const {
-  return (may_have_grown_before_ || shards_changed_at_ != Instant()) && fetches_map_when_told(client);
-}
-
-resp::Reason LostSlots::send_for_map(Connection& client, const commands::Command& command,
-                                     Instant now) const {
+resp::Reason LostSlots::send_for_map(Connection& client, const commands::Prepared& request, Instant now) {
+  const commands::Command& command = *request.command;
   const bool was_told = std::exchange(client.map_fetched_at, now) >= shards_changed_at_;
-  if (fetches_map_when_told(client)) client.map_shown_at = now;
+  if (client.fetches_map_when_told()) {
+    client.map_shown_at = now;
+    if (const std::uint64_t digest = commands::FunctionChange::digest_of(command, request.args))
+      refused_change_ = {digest, now};
+  }
   return was_told && command.has(commands::kForEveryShard) && may_miss_a_shard(client)
              ? resp::Reason::kOldMap
              : resp::Reason::kSlotsChanging;

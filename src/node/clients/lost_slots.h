@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "cluster/routing.h"
+#include "commands/scripts/function_change.h"
 #include "node/clients/connection.h"
 #include "replication/control.h"
 #include "resp/refusals.h"
@@ -27,12 +28,12 @@ class LostSlots {
   void update(const cluster::Routing& routing, Instant now);
   // The slots that some map may give to the view's shard.
   static SlotSet of_shard(const replication::View& view, const cluster::Routing& routing);
-  // What this SCAN or KEYS must list: those, and the slots of the other shards that this node has
-  // led. `view` may be null.
+  // What this SCAN or KEYS must list: those, and the slots of the other shards that were led from
+  // this address. `view` may be null.
   SlotSet covered(const commands::Prepared& request, const replication::View* view,
                   const cluster::Routing& routing) const;
-  // What the next run must inherit. A replica's slots count, since it may be promoted and die before it
-  // knows.
+  // What the next run must inherit, until records name their leaders. A replica's slots count, since it may
+  // be promoted and die before it knows.
   SlotSet legacy() const { return led_ | slots_; }
   void inherit(SlotSet slots) { inherited_ = std::move(slots); }
   // Whether the request begins to cover only this shard's keys, for a client that may not know of the latest
@@ -40,10 +41,10 @@ class LostSlots {
   bool could_mislead(const Connection& client, const commands::Prepared& request) const;
   // Whether the primaries of the client's map may not include every shard.
   bool may_miss_a_shard(const Connection& client) const;
-  // Whether the client answers such a refusal, at any node, by sending the command to every primary again.
-  bool may_start_over(const Connection& client) const;
   // Notes that a request which could mislead is refused, and gives the reason.
-  resp::Reason send_for_map(Connection& client, const commands::Command& command, Instant now) const;
+  resp::Reason send_for_map(Connection& client, const commands::Prepared& request, Instant now);
+  // The latest such change whose client then sends it to every primary again. See reads::RepeatedChanges.
+  const commands::FunctionChange& refused_change() const { return refused_change_; }
 
  private:
   SlotSet slots_;
@@ -54,8 +55,7 @@ class LostSlots {
   std::optional<ShardId> last_led_;
   std::vector<ShardId> owners_;  // Sorted. It is empty until every slot has had an owner.
   Instant shards_changed_at_{};  // The primaries of an earlier map may not include every shard.
-  // Other nodes may have connections from before a growth that this run of the node did not see.
-  bool may_have_grown_before_ = false;
+  commands::FunctionChange refused_change_;
 };
 
 }  // namespace quorate::node

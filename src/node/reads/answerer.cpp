@@ -61,8 +61,11 @@ void Answerer::answer(Replica& replica, const Request& request, std::string_view
     next = run_one(request, rest, barrier, now);
     if (replies_.size() >= kMaxBodyBytes || (!rest.empty() && os::now() > began + kTimePerFrame)) break;
   }
-  replica.held.push_back(
-      {{input.size() - rest.size(), next, std::exchange(listed_, {})}, std::string(replies_.view())});
+  const commands::FunctionChange& refused = dispatcher_.checks().lost_slots().refused_change();
+  const bool awaits_change =
+      refused.is_recent(request.change, now) && executor_.parts().last_function_change.at < refused.at;
+  replica.held.push_back({{input.size() - rest.size(), next, std::exchange(listed_, {}), awaits_change},
+                          std::string(replies_.view())});
   replica.held_bytes += replies_.size();
   replies_.size() > kMaxBodyBytes ? replies_.release() : replies_.truncate(0);
   service_.replies.hold(replica, 1, barrier, {}, now);

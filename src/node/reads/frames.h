@@ -20,8 +20,10 @@ struct Request {
   std::optional<SlotSet> listed;
   // With those, from a replica to its own primary: the slots that it covers, which must include the shard's.
   std::optional<SlotSet> covered;
+  // With no body: the digest of a commands::FunctionChange. A node of 0.3.0 ignores it, and refuses none.
+  std::uint64_t change = 0;
 
-  QUORATE_FIELDS(user, resp3, users, listed, covered)
+  QUORATE_FIELDS(user, resp3, users, listed, covered, change)
 };
 
 // Its body is the replies to the first `answered` bytes of the requests.
@@ -31,9 +33,10 @@ struct Answer {
 
   std::uint64_t answered = 0;
   Next next = Next::kWait;
-  SlotSet listed;  // For KEYS: those of the request's slots that the reply covers.
+  SlotSet listed;              // For KEYS: those of the request's slots that the reply covers.
+  bool awaits_change = false;  // The node has refused the request's `change`, and has not run it since.
 
-  QUORATE_FIELDS(answered, next, listed)
+  QUORATE_FIELDS(answered, next, listed, awaits_change)
 };
 
 // A longer request is redirected. A frame's requests stop at this size, and so do its replies, but for the

@@ -34,4 +34,9 @@ void Line::close() {
   answered_ = false;
 }
 
+Line* Lines::find(LinkId link) {
+  const auto found = std::ranges::find_if(lines_, [&](const auto& entry) { return entry.second.owns(link); });
+  return found == lines_.end() ? nullptr : &found->second;
+}
+
 }  // namespace quorate::node::reads

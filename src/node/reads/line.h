@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "node/clients/connection.h"
@@ -37,6 +38,19 @@ class Line {
   LinkId link_;
   bool answered_ = false;
   std::deque<std::shared_ptr<Exchange>> exchanges_;
+};
+
+// One line to each node that has been asked. None is ever removed, since questions point to them.
+class Lines {
+ public:
+  explicit Lines(Links& links) : links_(links) {}
+
+  Line& to(const Address& node) { return lines_.try_emplace(node, links_).first->second; }
+  Line* find(LinkId link);  // Null unless the link is one of these.
+
+ private:
+  Links& links_;
+  std::map<Address, Line> lines_;
 };
 
 }  // namespace quorate::node::reads

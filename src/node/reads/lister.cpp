@@ -58,7 +58,7 @@ LateAnswer Lister::list(Connection& client, const commands::Prepared& request, s
     return retry_soon(now);
 
   const Address& address = routing.nodes[shard->primary].address;
-  Line& line = lines_.try_emplace(address, links_).first->second;
+  Line& line = lines_.to(address);
   const Request head{
       .user = std::string(client.user_name()),
       .resp3 = client.protocol == resp::Protocol::kResp3,
@@ -136,11 +136,6 @@ LateAnswer Lister::refuse(Connection& client, std::size_t size) const {
     end_listing(client, size);
     return std::nullopt;
   };
-}
-
-Line* Lister::line_of(LinkId link) {
-  const auto found = std::ranges::find_if(lines_, [&](const auto& entry) { return entry.second.owns(link); });
-  return found == lines_.end() ? nullptr : &found->second;
 }
 
 }  // namespace quorate::node::reads

@@ -6,8 +6,6 @@
 // and this node last. The request stays in its client's input, and is offered again after each step.
 #pragma once
 
-#include <map>
-
 #include "node/clients/lost_slots.h"
 #include "node/live/live_config.h"
 #include "node/reads/line.h"
@@ -17,10 +15,10 @@ namespace quorate::node::reads {
 
 class Lister {
  public:
-  Lister(Links& links, const replication::ShardCopy& replica, commands::Executor& executor,
+  Lister(Lines& lines, const replication::ShardCopy& replica, commands::Executor& executor,
          const serving::Router& router, const LostSlots& lost_slots, const LiveConfig& live,
          const Settings& settings, Stats& stats)
-      : links_(links),
+      : lines_(lines),
         replica_(replica),
         executor_(executor),
         router_(router),
@@ -32,7 +30,6 @@ class Lister {
   // `bytes` is the request as the client sent it. Empty if it is to run here now, in which case the session
   // may have been given a listing.
   LateAnswer list(Connection& client, const commands::Prepared& request, std::string_view bytes, Instant now);
-  Line* line_of(LinkId link);  // Null unless the link is one of these.
 
  private:
   using Shard = cluster::Routing::Shard;
@@ -55,7 +52,7 @@ class Lister {
   void take_keys(Connection& client, const Question& question, resp::Writer& reply);
   LateAnswer refuse(Connection& client, std::size_t size) const;
 
-  Links& links_;
+  Lines& lines_;
   const replication::ShardCopy& replica_;
   commands::Executor& executor_;
   const serving::Router& router_;
@@ -63,7 +60,6 @@ class Lister {
   const LiveConfig& live_;
   const Settings& settings_;
   Stats& stats_;
-  std::map<Address, Line> lines_;  // None is ever removed, since questions point to them.
 };
 
 }  // namespace quorate::node::reads

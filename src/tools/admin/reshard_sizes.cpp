@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <stdexcept>
 
 #include "client/fan_out.h"
 
@@ -15,22 +16,18 @@ ReshardSizes::ReshardSizes(const Session& session)
     const Json& node = nodes[index];
     const bool leads = node.at("role") == "primary";
     if (!leads && node.at("role") != "spare") return;
-    Sizes sizes;
-    try {
-      sizes = Sizes::fetch(client::parse_address(node.at("address")), session.access());
-    } catch (const client::ConnectionError&) {
-      if (leads) throw;
-    }
-    if (leads) {
-      const Address primary = client::parse_address(node.at("address"));
-      sizes.disk = std::min(sizes.disk, least_disk_of_replicas(primary, session));
-    }
+    std::optional<Sizes> sizes = leads ? Sizes::of_shard(client::parse_address(node.at("address")), session)
+                                       : Sizes::fetch_unless_failed(node, session);
+    if (!sizes) return;
     const std::lock_guard lock(mutex);
-    if (!leads) spare_disks_.push_back(sizes.disk);
     if (leads) {
-      shards_[node.at("shard")] = std::move(sizes);
-    } else if (sizes.maxmemory != 0 && (spare_maxmemory_ == 0 || sizes.maxmemory < spare_maxmemory_)) {
-      spare_maxmemory_ = sizes.maxmemory;
+      shards_[node.at("shard")] = std::move(*sizes);
+    } else if (!sizes->unmeasured.empty()) {
+      unmeasured_spare_ = sizes->unmeasured;
+    } else {
+      spare_disks_.push_back(sizes->disk);
+      if (sizes->maxmemory != 0 && (spare_maxmemory_ == 0 || sizes->maxmemory < spare_maxmemory_))
+        spare_maxmemory_ = sizes->maxmemory;
     }
   });
   std::ranges::sort(spare_disks_, std::greater());
@@ -61,6 +58,8 @@ std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& pla
     outcomes[shard] = {.now = sizes.bytes(), .maxmemory = sizes.maxmemory, .disk = sizes.disk};
   // Which spares will be taken is not known, and one that is full must not bar every plan.
   const std::size_t needed = std::min(plan.at("form").size() * copies_, spare_disks_.size());
+  if (needed < plan.at("form").size() * copies_ && !unmeasured_spare_.empty())
+    throw std::runtime_error(unmeasured_spare_);
   for (const Json& shard : plan.at("form")) {
     outcomes[shard].maxmemory = spare_maxmemory_;
     if (needed > 0) outcomes[shard].disk = spare_disks_[needed - 1];
@@ -71,6 +70,9 @@ std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& pla
     if (!outcomes.contains(move.at("to"))) sizes_of(move.at("to"));
     outcomes[move.at("from")].lost += bytes;
     outcomes[move.at("to")].gained += bytes;
+  }
+  for (const auto& [shard, sizes] : shards_) {
+    if (outcomes[shard].gained > 0 && !sizes.unmeasured.empty()) throw std::runtime_error(sizes.unmeasured);
   }
   return outcomes;
 }

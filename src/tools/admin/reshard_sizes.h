@@ -30,7 +30,8 @@ class ReshardSizes {
 
   Weights weights() const;
   std::uint64_t bytes_of(const Json& move) const;
-  std::map<unsigned, Outcome> outcomes(const Json& plan) const;  // By shard.
+  // By shard. Throws std::runtime_error if data would go to a disk that could not be measured.
+  std::map<unsigned, Outcome> outcomes(const Json& plan) const;
 
  private:
   const Sizes& sizes_of(const Json& shard) const;  // Throws client::RefusedError if it has no primary.
@@ -38,6 +39,7 @@ class ReshardSizes {
   std::map<unsigned, Sizes> shards_;
   std::uint64_t spare_maxmemory_ = 0;       // The least, since any spare may come to lead a new shard.
   std::vector<std::uint64_t> spare_disks_;  // The largest first.
+  std::string unmeasured_spare_;            // As Sizes::unmeasured.
   std::size_t copies_;
 };
 

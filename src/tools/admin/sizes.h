@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,12 @@ struct Sizes {
     std::uint64_t bytes;
   };
 
-  static Sizes fetch(const Address& node, const client::Access& access, Duration timeout = 60s);
+  static Sizes fetch(const Address& node, const client::Access& access, Duration to_greet = 60s);
+  // For a replica or a spare, as STATUS lists it. If it does not answer, `unmeasured` says so. Nothing if the
+  // cluster has given the node up.
+  static std::optional<Sizes> fetch_unless_failed(const Json& node, const Session& session);
+  // A primary's, with the least `disk` of its shard's copies.
+  static Sizes of_shard(const Address& primary, const Session& session);
 
   std::uint64_t keys_in(const SlotSet& wanted) const;
   std::uint64_t bytes_in(const SlotSet& wanted) const;
@@ -28,11 +34,8 @@ struct Sizes {
   std::uint64_t maxmemory = 0;
   std::uint64_t disk = UINT64_MAX;  // The most that its log and snapshot could take.
   std::vector<OfSlot> slots;        // Those that hold keys.
+  std::string unmeasured;           // Unless it is empty, the error for a plan that adds data here.
 };
-
-// The least `disk` of the replicas of the shard that this node leads. Those that do not answer soon are left
-// out.
-std::uint64_t least_disk_of_replicas(const Address& primary, const Session& session);
 
 // Sizes are estimates and a shard needs room to work in, so a plan may fill only this much of maxmemory.
 inline constexpr unsigned kPlannedPercent = 95;

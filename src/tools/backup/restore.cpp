@@ -78,7 +78,7 @@ Restore::Restore(BackupJob job, Selection selection, bool replace, const std::ve
   const Session session(job_.seed, job_.access);
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
-    const Sizes sizes = Sizes::fetch(target.shard.primary, job_.access);
+    const Sizes sizes = Sizes::of_shard(target.shard.primary, session);
     const std::uint64_t saved = contents_.bytes_in(target.restored);
     target.bytes_now = sizes.bytes();
     if (contents_.pattern()) {
@@ -94,7 +94,8 @@ Restore::Restore(BackupJob job, Selection selection, bool replace, const std::ve
       target.bytes_after = sizes.bytes() - sizes.bytes_in(target.restored) + saved;
     }
     target.maxmemory = sizes.maxmemory;
-    target.disk = std::min(sizes.disk, least_disk_of_replicas(target.shard.primary, session));
+    target.disk = sizes.disk;
+    if (saved > 0 && !sizes.unmeasured.empty()) throw std::runtime_error(sizes.unmeasured);
   });
 }
 

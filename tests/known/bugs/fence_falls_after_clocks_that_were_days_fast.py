@@ -1,6 +1,7 @@
-"""Four hosts lose power. The shard's three return with clocks that are two days fast, and go on without the spare. Their clocks are then set right.
+"""Four hosts of a cluster that has once been recovered lose power. The shard's three return with clocks that are two days fast, and go on without the spare. Their clocks are then set right.
 Later the three are destroyed, and `recover` runs at the spare. Right: FENCE does not fall. With --control no clock is ever wrong."""
 
+import shutil
 import time
 
 from kit import CONTROL, Error, end, reply, shards, tool, until
@@ -9,6 +10,16 @@ from storage_kit import Machines, at
 ports = list(range(9000, 9004))
 with Machines(flags=["--restart-without-silent", "yes"]) as f:
     f.create(ports, "--replicas", 2, "--shards", 1)
+    kept = min(shards()[0, 16383])
+    lost = [p for p in ports if p != kept]
+    f.kill(lost, power=True)
+    time.sleep(3)
+    assert tool("recover", at(kept), "--yes", "--all", "--gone", ",".join(f"h{p}" for p in lost))[0] == 0
+    for p in lost:
+        shutil.rmtree(f.root / str(p))
+    f.start(lost)
+    assert all(tool("wait", at(p))[0] == 0 for p in ports)
+    assert until(lambda: len(shards()[0, 16383]) == 3, 30)
     assert until(lambda: reply(9000, "SET", "k", 1) == "OK", 20)
     time.sleep(2)
     rest = shards()[0, 16383]

@@ -158,6 +158,30 @@ STORY(Moves, ABlockedPathBetweenTwoPrimariesIsGoneRound) {
   }
 }
 
+STORY(Moves, SlotsStopMovingToAShardThatHasLostACopy) {
+  Story story({.replicas = 1, .spares = 2});
+  const NodeNumber witness = story.primary(0);
+  const auto arrived = [&] { return story.records.newest().size() == 4 ? story.record(3).slots.size() : 0; };
+  ask(story, witness, "RESHARD", R"({"shards": 4, "confirm": true})");
+  ASSERT_TRUE(story.run_until([&] { return arrived() > 0; }, 30s, 100us));
+  const NodeNumber lost = story.candidate(3);
+  story.kill(lost);
+  story.run_for(20s);
+  EXPECT_LE(arrived(), kSlotCount / 8);
+  EXPECT_NE(ask(story, witness, "STATUS").text.find("until a spare has joined"), std::string::npos);
+  story.start(lost);
+  EXPECT_TRUE(story.run_until([&] { return arrived() == kSlotCount / 4; }, 60s));
+}
+
+STORY(Moves, AShardThatLacksACopyGetsOneFromTheShardThatItAbsorbs) {
+  Story story({.replicas = 1});
+  story.kill(story.candidate(0));
+  story.run_for(10s);
+  ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
+  EXPECT_TRUE(story.run_until(
+      [&] { return story.records.newest().size() == 2 && story.copies(0).size() == 2; }, 60s));
+}
+
 STORY(Moves, StatusNamesABlockedPathThatNothingCanGoRound) {
   Story story({.replicas = 0});
   const NodeNumber witness = story.primary(1);

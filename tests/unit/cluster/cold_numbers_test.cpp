@@ -53,6 +53,18 @@ TEST(ColdNumbers, ARecoveryPassesRebootsThatItMissedAfterAClockWasAhead) {
   }
 }
 
+TEST(ColdNumbers, TheFirstRecoveryPassesRestartsThatItMissedWhateverTheirClocksSaid) {
+  Random random(5);
+  for (const std::uint64_t years : {1, 12, 173, 500}) {
+    std::uint64_t issued = 1;
+    for (int reboot = 0; reboot < 900; ++reboot) {
+      const auto number_for = reboot % 2 == 0 ? number_for_unproved_renewal : number_for_cold_renewal;
+      issued = number_for(issued, kFourthProtocolLevel, kMillisAt2026 + years * kMillisPerYear, random);
+    }
+    EXPECT_GT(number_for_recovery(1, kFourthProtocolLevel, kMillisAt2026, random), issued) << years;
+  }
+}
+
 TEST(ColdNumbers, AClusterThatWasNeverRecoveredKeepsShortEpochs) {
   Random random(3);
   EXPECT_EQ(
