@@ -8,7 +8,7 @@ Bug: gateway-runs-a-script-that-was-flushed, and three leads. Model testers foun
 
 **Fix.** Before it sends that copy, the gateway asks `SCRIPT EXISTS` at the request's shard and at one that had the script, or at all shards if it knows of none. If all say no, the request goes by its hash. A count of flushes at each shard was rejected by reading, since it would change the stored format.
 
-**What remains.** The copy is still sent if the shard that had the script does not answer within 2 s, if the user may not run `SCRIPT EXISTS`, or if the slot moves while the request is under way. No test shows these.
+[A later fix](bug-gateway-guesses-where-a-script-is.md) covers a silent shard and a slot that moves.
 
 **Cost.** The first `EVALSHA` of a script at each shard takes one more round trip, and up to 2 s while the other shard is frozen. A transaction whose shard has evicted the script gets `EXECABORT`.
 

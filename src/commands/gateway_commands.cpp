@@ -73,6 +73,21 @@ void audience(Call& call) {
         static_cast<std::int64_t>(call.executor.host().audience_beyond(ShardId(*shard), call[2])));
 }
 
+// The gateway refuses the named command if it is listed, so that goes into the log as any other denial does.
+void denied(Call& call) {
+  if (!call.session.authenticated) return call.fail(text_of(resp::Reason::kNoAuth));
+  if (call.size() > 3) return call.fail(kSyntaxError);
+  Executor::Parts& parts = call.executor.parts();
+  std::vector<std::string_view> names;
+  for (const Command& command : parts.table.all()) {
+    if (call.session.user->unrestricted) break;
+    if (command.has(kNoAuth) || call.session.user->commands[command.id]) continue;
+    names.push_back(command.name);
+    if (call.size() == 3 && call[2] == command.name) parts.deny(call.session, command, {}, false);
+  }
+  call.reply.bulks(names);
+}
+
 constexpr Flags kFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
     {"gateway|audience", 4, kFlags, Group::kConnection, kNoKeys, audience, "channel shard",
@@ -81,6 +96,9 @@ constexpr Command kGatewayCommands[] = {
     {"gateway|delivered", 3, kFlags, Group::kConnection, kNoKeys, delivered, "number",
      "For gateways: gives 0 if this node's messages up to that one, or with 0 all, have arrived, and else "
      "the number to ask about again."},
+    {"gateway|denied", -2, kFlags, Group::kConnection, kNoKeys, denied, "[command]",
+     "For gateways: lists the commands that this connection's user may not run, and logs a denial if that "
+     "one is among them."},
     {"gateway|limit", 3, kFlags, Group::kConnection, kNoKeys, limit, "bytes",
      "For gateways: refuses this link's requests whose replies are larger."},
     {"gateway|pace", 3, kFlags, Group::kConnection, kNoKeys, pace, "0|1",

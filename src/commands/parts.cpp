@@ -73,6 +73,7 @@ std::optional<std::string> Executor::Parts::deny_restricted(const Session& sessi
 }
 
 void Executor::Parts::close_revoked(Session* own) {
+  ++changes_of_users;
   // Subscriptions were checked when they were made, so those of a user whose rights shrank must end.
   const auto may_listen = [&](const Session& session) {
     constexpr std::string_view kVerbs[] = {"subscribe", "psubscribe", "ssubscribe", "psubscribe"};

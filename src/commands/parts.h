@@ -57,6 +57,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
                                              bool in_script);
   // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
   void close_revoked(Session* own);
+  std::uint64_t changes_of_users = 0;  // That call follows each, and counts it.
   bool out_of_memory() const { return (host.out_of_memory() && !evictor.lends_room()) || host.shortage(); }
   // Whether a request must leave the data no larger, whatever its commands and flags.
   bool is_overfull() const {

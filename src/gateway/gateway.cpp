@@ -11,7 +11,7 @@ Gateway::Gateway(Host& host, Options options, const commands::Table& table)
       dialler_(clock_, options_, stats_, fmt::format("{:016x}", random_())),
       map_(random_()),
       directory_(dialler_, map_, random_()),
-      logins_(dialler_, map_, directory_),
+      logins_(dialler_, map_, directory_, table),
       forwarder_(dialler_, map_, directory_),
       clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {
   dialler_.real_time = [&host] { return host.now(); };

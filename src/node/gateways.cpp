@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "commands/parts.h"
 #include "node/clients/dispatcher.h"
 
 namespace quorate::node {
@@ -61,6 +62,11 @@ void Gateways::update(const Routing& routing) {
 void Gateways::tell_of_replacement(std::uint64_t generation) {
   if (std::exchange(replaced_, generation) < generation)
     tell_watchers(">2\r\n$8\r\nreplaced\r\n:" + std::to_string(generation) + "\r\n");
+}
+
+void Gateways::tell_of_users(commands::Executor& executor) {
+  const std::uint64_t changes = executor.parts().changes_of_users;
+  if (std::exchange(changes_of_users_, changes) != changes) tell_watchers(">1\r\n$5\r\nusers\r\n");
 }
 
 // A link may wait long for its turn, and must not pass for one to a node that hangs.

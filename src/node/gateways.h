@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "cluster/routing.h"
+#include "commands/executor.h"
 #include "resp/writer.h"
 
 namespace quorate::node {
@@ -24,6 +25,7 @@ class Gateways {
   void add_link(std::uint64_t client, std::string gateway, bool watches);
   void update(const cluster::Routing& routing);
   void tell_of_replacement(std::uint64_t generation);  // If that is news (B13).
+  void tell_of_users(commands::Executor& executor);    // If they have changed.
   // Of gateways, not links.
   std::size_t count() const;
 
@@ -44,6 +46,7 @@ class Gateways {
   std::string last_push_;
   std::size_t nodes_ = 0;
   std::uint64_t replaced_ = 0;
+  std::uint64_t changes_of_users_ = 0;
   Instant next_progress_ = Instant::min();
 };
 

@@ -293,3 +293,84 @@ def test_a_flush_holds_for_a_user_who_may_not_ask_about_scripts(make_cluster):
         assert cluster.add_gateway().call("SCRIPT", "FLUSH") == "OK"
         assert "NOSCRIPT" in str(client.call("EVALSHA", SHA, 1, cluster.key(2)))
         assert client.call("SCRIPT", "EXISTS", SHA).code == "NOPERM"
+
+
+def sha_of(body):
+    return hashlib.sha1(body.encode()).hexdigest()
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_flushed_script_does_not_run_while_the_shard_that_had_it_is_away(make_cluster, fault):
+    cluster = make_cluster(replicas=0)
+    first, second, holder = cluster.key(0), cluster.key(1), cluster.primary(0)
+    with cluster.add_gateway().connect(60) as client:
+        assert client.call("EVAL", ADD, 1, first) == 1
+        assert cluster.add_gateway().call("SCRIPT", "FLUSH") == "OK"
+        getattr(holder, fault)()
+        assert "NOSCRIPT" in str(client.call("EVALSHA", SHA, 1, second))
+        assert "NOSCRIPT" in str(charge(client, second))
+    if fault == "pause":
+        holder.resume()
+
+
+def test_a_script_reaches_another_shard_while_its_own_fails_over(make_cluster):
+    cluster = make_cluster(shards=2)
+    first, second, holder = cluster.key(0), cluster.key(1), cluster.primary(0)
+    with cluster.add_gateway(hold_time=60).connect(60) as client:
+        assert client.call("EVAL", ADD, 1, first) == 1
+        holder.kill()
+        assert client.call("EVALSHA", SHA, 1, second) == 1
+
+
+def test_an_eval_after_a_flush_elsewhere_brings_the_script_back_to_every_shard(make_cluster):
+    cluster = make_cluster(replicas=0)
+    first, second, third = map(cluster.key, range(3))
+    with cluster.add_gateway().connect() as client:
+        assert client.call("EVAL", ADD, 1, first) == client.call("EVAL", ADD, 1, third) == 1
+        assert cluster.add_gateway().call("SCRIPT", "FLUSH") == "OK"
+        assert client.call("EVAL", ADD, 1, second) == 1
+        assert client.call("EVALSHA", SHA, 1, first) == 2 and charge(client, third) == [2, 1]
+
+
+def test_a_queued_call_by_hash_needs_its_own_right_and_no_other(make_cluster):
+    cluster = make_cluster(replicas=0)
+    body, key = "return 7", cluster.key(1)
+    by_hash = ("EVALSHA", sha_of(body), 0)
+    cluster.run("user", cluster.address, "trips", "on nopass ~* +@all -evalsha")
+    with cluster.add_gateway().connect() as client:
+        assert client.call("AUTH", "trips", "any") == "OK"
+        assert "EXECABORT" in client.pipeline([("MULTI",), ("EVAL", body, 0), by_hash, ("EXEC",)])[-1]
+        assert client.call("EVAL", body, 0) == 7 and client.call("SCRIPT", "LOAD", body) == sha_of(body)
+        cluster.run("user", cluster.address, "trips", "+evalsha -eval")
+        assert client.pipeline([("MULTI",), ("EXISTS", key), by_hash, ("EXEC",)])[-1] == [0, 7]
+
+
+def test_a_script_outlasts_more_others_than_a_gateway_keeps(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    first, second = cluster.key(0), cluster.key(1)
+    bodies = ["return 0"] + [f"return {n} --" + "x" * 400_000 for n in range(1, 45)]
+    with cluster.add_gateway().connect() as client:
+        assert [client.call("EVAL", body, 1, first) for body in bodies] == list(range(45))
+        assert [client.call("EVALSHA", sha_of(body), 1, second) for body in bodies[:3]] == [0, 1, 2]
+
+
+def test_a_script_is_loaded_beside_a_shard_that_has_no_room_for_it(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, maxmemory="30mb")
+    full, other = cluster.key(0), cluster.key(1)
+    with cluster.add_gateway().connect() as client:
+        for body in (f"return {n} --" + "x" * 500_000 for n in range(9)):
+            assert client.call("SCRIPT", "LOAD", body) == sha_of(body)
+        assert any(client.call("SET", f"{{{full}}}{n}", "x" * 500_000) != "OK" for n in range(200))
+        assert cluster.primary(0).call("SCRIPT", "LOAD", "return 7").code == "OOM"
+        sha = client.call("SCRIPT", "LOAD", "return 7")
+        assert sha == sha_of("return 7") and client.call("SCRIPT", "EXISTS", sha) == [1]
+        assert [client.call("EVALSHA", sha, 1, key) for key in (other, full) * 3] == [7] * 6
+
+
+def test_a_shard_is_asked_about_a_script_only_until_it_has_it(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    with cluster.add_gateway().connect() as client:
+        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        assert client.pipeline([("EVALSHA", SHA, 1, cluster.key(1))] * 100) == list(range(1, 101))
+    asked = cluster.primary(1).info("commandstats")["cmdstat_gateway|stored"]
+    assert int(asked.split(",")[0].removeprefix("calls=")) < 10

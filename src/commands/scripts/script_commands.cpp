@@ -134,8 +134,17 @@ void stored(Call& call) {
   if (!call.session.authenticated ||
       !call.executor.permits(call.session, call.executor.parts().resolve(by_hash)))
     return call.fail("NOPERM This user may not run scripts by their hashes");
-  call.reply.array(1);
+  // A slot takes its shard's scripts along, but only those from before it was stopped for its move.
+  bool all_open = true;
+  try {
+    parse_slots(call[4]).for_each(
+        [&](Slot slot) { all_open = all_open && call.executor.host().is_open(slot, false); });
+  } catch (const std::invalid_argument&) {
+    return call.fail("ERR Invalid slots");
+  }
+  call.reply.array(2);
   call.reply.integer(stored_body(call, Sha(call[2]).view()) ? 1 : 0);
+  call.reply.integer(all_open ? 1 : 0);
 }
 
 void show(Call& call) {
@@ -160,9 +169,10 @@ constexpr Command kScriptCommands[] = {
      "Stores a script on every copy of this shard, and returns its SHA-1."},
     {"script|flush", -2, kWrite | kManages | kForEveryShard, kScriptGroup, kNoKeys, flush_scripts,
      "[ASYNC | SYNC]", "Removes this shard's scripts."},
-    {"gateway|stored", 4, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, stored, "sha1 command",
-     "For gateways: answers as SCRIPT EXISTS does, to any user who may run a script by its hash with that "
-     "command."},
+    {"gateway|stored", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, stored,
+     "sha1 command ranges",
+     "For gateways: says whether the script is stored, and whether this node serves all those slots. It "
+     "needs only the right to that command."},
     {"script|exists", -3, kRead | kManages, kScriptGroup, kNoKeys, exists, "sha1 [sha1 ...]",
      "Says which scripts are stored."},
     {"script|show", 3, kRead | kManages, kScriptGroup, kNoKeys, show, "sha1", "Returns a stored script."},

@@ -47,11 +47,8 @@ void find_stream_ends(Call& call, Args keys) {
   std::vector<std::string_view> args = {"XREAD", "STREAMS"};
   args.insert(args.end(), keys.begin(), keys.end());
   args.insert(args.end(), keys.size(), "LAST-ID");
-  call.send_all(
-      std::array{&call.request(args)},
-      [&client = call.client](PartReplies parts, resp::Writer& /*reply*/) { client.stream_ids = parts[0]; });
-  call.run_alone();
-  call.put_off = true;
+  call.ask_first(std::array{&call.request(args)},
+                 [&client = call.client](PartReplies parts) { client.stream_ids = parts[0]; });
 }
 
 void read_streams(Call& call) {

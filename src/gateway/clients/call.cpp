@@ -115,6 +115,15 @@ void Call::send_all(std::span<Command* const> requests, Combine combine) const {
   }
 }
 
+void Call::ask_first(std::span<Command* const> requests,
+                     std::function<void(std::span<const std::string>)> take) {
+  send_all(requests, [take = std::move(take)](std::span<const std::string> answers, resp::Writer& /*reply*/) {
+    take(answers);
+  });
+  run_alone();
+  put_off = true;
+}
+
 bool Call::await_quiet() {
   if (client.quiet()) return true;
   client.wait = Client::Wait::kQuiet;

@@ -55,10 +55,21 @@ struct Call {
   bool has_once() const;  // It is a ONCE, or the EXEC of a transaction that has one.
   // Their replies are combined into the call's.
   void send_all(std::span<Command* const> requests, Combine combine) const;
+  // Puts the call off until `take` has had their replies, of which the client sees nothing.
+  void ask_first(std::span<Command* const> requests, std::function<void(std::span<const std::string>)> take);
+  // Puts it off for a moment, after which shards may answer otherwise.
+  void pause() {
+    client.paused_until = now + kRetryEvery;
+    client.wait = Client::Wait::kPause;
+    put_off = true;
+  }
   // Each returns false, having put the call off, if it must wait.
   bool await_quiet();
   bool await_map(bool good_enough);  // It waits for the hold time at most.
   bool await_verdict(std::string_view user, std::string_view password);
+  bool await_rights(const commands::Command& needed);
+  // After that: the error, if the client's user may not run the command.
+  std::optional<std::string> denial_of(const commands::Command& needed) const;
   // False if the call is put off or has failed, because of the client's earlier writes and messages.
   bool may_publish(Publishes publishes, Command::Route route = Command::kByKeys);
   // Whether this client may use a login that has been judged. If not, the call has failed.

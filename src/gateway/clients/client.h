@@ -45,6 +45,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     kRecords,    // All clients together have too many requests under way for one with many parts.
     kVerdict,    // On `candidate`.
     kMap,        // A newer one than `map_seen`, until `map_awaited_until`.
+    kPause,      // Until `paused_until`.
     kBroadcast,  // The links of `awaited_broadcast`.
     kLeaving,    // For the gateway that has replaced this one.
   };
@@ -63,6 +64,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool has_once = false;
     bool rejected = false;
     bool cross_slot = false;
+    std::optional<std::string> denial;    // Of its MULTI.
     std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
     std::set<std::string> evaluated;      // The hashes of those that go with their bodies.
   };
@@ -105,7 +107,16 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   // What the shards have said about the script of the request at this position.
   struct ScriptCheck {
     std::uint64_t position = UINT64_MAX;
+    std::vector<ShardIndex> asked;
     bool exists = false;
+    bool met_silence = false;
+    bool body_asked = false;
+  };
+  // The questions about its user's rights for the request at this position.
+  struct RightsCheck {
+    std::uint64_t position = UINT64_MAX;
+    int rounds = 0;
+    bool answered = false;
   };
   // No node has judged the login that the client's first request needed.
   struct Unadmitted {
@@ -196,6 +207,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<Unadmitted> unadmitted;
   Instant map_awaited_until = kNever;
   std::uint64_t map_seen = 0;
+  Instant paused_until;
   resp::Protocol protocol = resp::Protocol::kResp2;
   std::string name;
   std::string library_name;
@@ -207,6 +219,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<Confirming> confirming;
   std::unique_ptr<Transaction> transaction;
   ScriptCheck script_check;
+  RightsCheck rights_check;
   std::unique_ptr<Watches> watches;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;

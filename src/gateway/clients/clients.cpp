@@ -119,6 +119,8 @@ bool Clients::wait_is_over(Client& client) {
       return has_room_for_records();
     case Wait::kMap:
       return parts_.map.version() != client.map_seen || parts_.dialler.host.now() >= client.map_awaited_until;
+    case Wait::kPause:
+      return parts_.dialler.host.now() >= client.paused_until;
     case Wait::kVerdict:
       return parts_.logins.judge(client.candidate, client.candidate_since);
     case Wait::kBroadcast:
@@ -179,7 +181,7 @@ void Clients::look_at(Client& client) {
   const bool polled =
       client.socket != nullptr &&
       (client.wait == Wait::kReader || client.wait == Wait::kRecords || client.wait == Wait::kVerdict ||
-       client.wait == Wait::kMap || client.wait == Wait::kBroadcast);
+       client.wait == Wait::kMap || client.wait == Wait::kPause || client.wait == Wait::kBroadcast);
   if ((polled || (far_ahead && !reads_on)) && !std::exchange(client.listed, true)) listed_.push_back(&client);
   count(client);
   if (client.socket != nullptr || client.requests() > 0 || client.listed) return;

@@ -121,7 +121,7 @@ std::string describe(const Client& client, Instant now) {
 
 void info(Call& call) { call.reply.verbatim(describe(call.client, call.now)); }
 
-// The gateway knows no user's rights, so each sees only the clients that logged in as it did.
+// Each client sees only those that logged in as it did.
 void list(Call& call) {
   const auto filter = commands::ClientFilter::read(call.args, false, call.reply);
   if (!filter) return;

@@ -22,6 +22,13 @@ Rule default_rule(const commands::Command& command) {
   return {command.name, forward, Rule::kQueueable};
 }
 
+// Whether a node gets the command before it has any effect or reply, and so applies the user's rules.
+bool is_judged_by_node(const commands::Command& command, const Rule& rule) {
+  return command.has(commands::kRead | commands::kWrite | commands::kPublishes |
+                     commands::kRunsTransaction) ||
+         rule.handler == forward;
+}
+
 // A web page can make a browser post commands to a port on its machine.
 bool is_http(Args args) { return commands::is_word(args[0], "post") || commands::is_word(args[0], "host:"); }
 
@@ -178,6 +185,14 @@ void Clients::dispatch(Call& call) {
                     command.name));
   }
   if ((rule.flags & Rule::kAfterOthers) != 0 && !call.await_quiet()) return;
+  if (needs_login && !is_judged_by_node(command, rule)) {
+    if (!call.await_rights(command)) return;
+    if (const auto denial = call.denial_of(command)) {
+      if (client.transaction) client.transaction->rejected = true;
+      // What follows a refused MULTI must not run one by one, so the EXEC gets the error.
+      if (!command.has(commands::kBeginsTransaction)) return call.fail(*denial);
+    }
+  }
   if (!turns_.admits(call)) return;
   rule.handler(call);
   if ((rule.flags & Rule::kAlone) != 0 && !call.put_off) call.run_alone();

@@ -54,8 +54,8 @@ void confirm_owners(Call& call, FanOut& fan_out) {
     request.expectation = {"SLOTS", request.slots.text()};
     epochs.push_back(map[shard].epoch);
   }
-  call.send_all(requests, [&fan_out, epochs = std::move(epochs), version = map.version()](
-                              std::span<const std::string> parts, resp::Writer& /*reply*/) {
+  call.ask_first(requests, [&fan_out, epochs = std::move(epochs),
+                            version = map.version()](std::span<const std::string> parts) {
     fan_out.confirmed = true;
     for (std::size_t i = 0; i < parts.size(); ++i) {
       const std::int64_t epoch = parts[i].starts_with(':') ? integer_of(parts[i]) : epochs[i];
@@ -68,8 +68,6 @@ void confirm_owners(Call& call, FanOut& fan_out) {
       }
     }
   });
-  call.run_alone();
-  call.put_off = true;
 }
 
 }  // namespace
@@ -101,8 +99,8 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
     request.expectation = {"SLOTS", target.slots.text()};
     if (request.kind == Command::Kind::kRead) request.kind = Command::Kind::kScriptedRead;
   }
-  call.send_all(requests, [&fan_out, &map, cover, targets = std::move(targets)](
-                              std::span<const std::string> parts, resp::Writer& /*reply*/) {
+  call.ask_first(requests, [&fan_out, &map, cover,
+                            targets = std::move(targets)](std::span<const std::string> parts) {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       // What a shard did for itself no longer matters once it is gone.
       const bool gone = cover != Cover::kSlots && parts[i].starts_with('-') && map.retired(targets[i].shard);
@@ -115,8 +113,6 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
       fan_out.shards.push_back(targets[i].shard);
     }
   });
-  call.run_alone();
-  call.put_off = true;
 }
 
 }  // namespace quorate::gateway

@@ -52,7 +52,7 @@ void Handover::take(std::string_view message, SocketUser* client) {
   const Overloaded act{
       [&](const handover::Script& script) {
         if (ScriptCache::Use* const use = parts_.scripts.add(script.user, script.body))
-          parts_.scripts.note_evaluated(*use);
+          parts_.scripts.note_sent(*use);
       },
       [&](const handover::Briefed& briefed) {
         clients_.skip_ids_through(briefed.last_client_id);

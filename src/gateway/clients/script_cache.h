@@ -8,51 +8,55 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
 #include <utility>
 
+#include "base/time.h"
 #include "gateway/clients/script_text.h"
 #include "gateway/core/shard_map.h"
 
 namespace quorate::gateway {
 
 class ScriptCache {
+  struct Script;
+
  public:
   // What one user has done with a script.
   struct Use {
-    // A user who may not send EVAL is left to get NOSCRIPT, and to load the script again.
-    void stop_rewriting() {
-      evaluated = false;
-      missed.clear();
+    // The shard has said that all its slots have the script, to a question from that time of the cache's.
+    void note_stored(ShardIndex shard, std::uint64_t asked_at) {
+      if (asked_at >= sent_at) stored_at.insert(shard);
     }
+    // It is null once it has had to make room for others.
+    const std::string* body() const { return script->body.get(); }
 
-    void note_stored(ShardIndex shard) {
-      ran_on.insert(shard);
-      missed.erase(shard);
-    }
-
-    std::shared_ptr<const std::string> body;  // Requests under way share it.
+    Script* script;
     std::string_view sha;
     Publishes publishes = Publishes::kNo;
-    bool evaluated = false;                  // It has sent the body with EVAL.
-    absl::flat_hash_set<ShardIndex> ran_on;  // As their last replies say.
-    absl::flat_hash_set<ShardIndex> missed;  // They were down when it sent SCRIPT LOAD.
-    std::uint64_t edition = 0;               // Of the cache, when the gateway came to answer for it.
+    bool is_brought = false;    // The gateway answers for taking it to the shards that lack it.
+    std::uint64_t edition = 0;  // Of the cache, when that began.
+    std::uint64_t sent_at = 0;  // The cache's time when the user last sent the body.
+    absl::flat_hash_set<ShardIndex> stored_at;  // As they have said since then.
+    ShardIndex witness = kNoShard;              // The likeliest to have it.
+    Instant sought_since = kNever;              // While only silent shards may have it.
   };
 
   // Each result lasts until the next call. It is null for a script that is too large, or unknown.
   Use* add(std::string_view user, std::string_view body);
   Use* find(std::string_view user, std::string_view sha);
   void clear();
+  // It rises with each use of a script.
+  std::uint64_t time() const { return time_; }
 
-  void note_evaluated(Use& use) {
-    if (!std::exchange(use.evaluated, true)) use.edition = ++edition_;
-  }
-  void note_missed(Use& use, ShardIndex shard) {
-    use.missed.insert(shard);
-    use.edition = ++edition_;
+  // The user has sent the body, but not to every shard. That may follow a flush of which this gateway knows
+  // nothing, so what the shards have said before is void.
+  void note_sent(Use& use) {
+    use.sent_at = time_;
+    use.stored_at.clear();
+    if (!std::exchange(use.is_brought, true)) use.edition = ++edition_;
   }
   // Calls visit(user, body) for what it has come to answer for since `edition`, and brings that up to date.
   void visit_since(std::uint64_t& edition,
@@ -63,14 +67,20 @@ class ScriptCache {
 
  private:
   struct Script {
-    std::shared_ptr<const std::string> body;
-    std::string sha;
+    std::unique_ptr<const std::string> body;
+    std::string_view sha;
+    std::uint64_t used_at = 0;
     absl::flat_hash_map<std::string, Use> by_user;
   };
 
-  absl::node_hash_map<absl::string_view, Script> by_body_;
-  absl::flat_hash_map<std::string, Script*> by_sha_;
-  std::size_t bytes_ = 0;
+  void make_room();
+  void drop_body(Script& script);
+
+  absl::node_hash_map<std::string, Script> by_sha_;
+  absl::flat_hash_map<absl::string_view, Script*> by_body_;
+  std::size_t body_bytes_ = 0;
+  std::size_t use_bytes_ = 0;
+  std::uint64_t time_ = 0;
   std::uint64_t edition_ = 0;
 };
 

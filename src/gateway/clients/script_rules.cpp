@@ -20,54 +20,80 @@ struct ScriptCall {
   std::string_view given;                 // Its hash or its body, or empty if the call runs no script.
   ScriptCache::Use* use = nullptr;        // If the gateway knows it.
   std::vector<std::string_view> as_eval;  // The call's arguments, if its shard may lack the script.
-  std::string_view eval_name;             // What takes the place of EVALSHA or EVALSHA_RO.
 };
 
-bool is_denial(const std::string& part) { return is_error_of_kind(part, resp::Reason::kNoPermission); }
+// The call's own shard comes first, then one that has had the script, and then all that are left.
+std::vector<ShardIndex> next_to_ask(const Call& call, const ScriptCache::Use& use) {
+  const ShardMap& map = call.parts.map;
+  const std::vector<ShardIndex>& asked = call.client.script_check.asked;
+  std::vector<ShardIndex> left = map.active();
+  std::erase_if(left, [&](ShardIndex shard) {
+    return map[shard].state == Shard::State::kDown || std::ranges::count(asked, shard) != 0;
+  });
+  if (std::ranges::count(left, call.shard()) != 0) return {call.shard()};
+  if (std::ranges::count(left, use.witness) != 0) return {use.witness};
+  return left;
+}
 
 // The gateway's copy may have outlived a flush through another gateway, or come with an EVAL that never ran.
-// So it is used only while a shard has the script, or cannot say. It returns false if the call is put off.
-// A user who is denied the command `name` never gets the copy, since an EVAL would get round the denial.
-bool may_use_copy(Call& call, const ScriptCache::Use& use, std::string_view name) {
-  Client& client = call.client;
-  if (client.script_check.position == client.position) return client.script_check.exists;
-  if (!call.await_quiet()) return false;
-  const ShardMap& map = call.parts.map;
-  std::vector<ShardIndex> shards = map.active();
-  std::erase_if(shards, [&](ShardIndex shard) { return map[shard].state != Shard::State::kServing; });
-  const auto witness =
-      std::ranges::find_if(shards, [&](ShardIndex shard) { return use.ran_on.contains(shard); });
-  if (shards.empty() || call.shard() == kNoShard) return true;
-  const bool can_tell = witness != shards.end() || shards.size() == map.active().size();
-  const bool asks_all = witness == shards.end();
-  const bool needs_no_right = call.parts.dialler.level >= kFourthProtocolLevel;
-  if (!asks_all) shards = {*witness, call.shard()};
+// So it is used only after a shard has said, to this user, that it has the script. Silence is no yes. It may
+// put the call off.
+bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) {
+  Client::ScriptCheck& check = call.client.script_check;
+  if (check.position != call.client.position) check = {call.client.position};
+  if (check.exists || !call.await_quiet()) return check.exists;
+  const std::vector<ShardIndex> shards = next_to_ask(call, use);
+  if (shards.empty()) {
+    // A shard that is failing over will soon answer.
+    use.sought_since = check.met_silence ? std::min(use.sought_since, call.now) : kNever;
+    if (check.met_silence && call.now < use.sought_since + call.parts.dialler.options.hold_time) {
+      check = {};
+      call.pause();
+    }
+    return false;
+  }
   std::vector<Command*> requests;
   for (const ShardIndex shard : shards) {
-    requests.push_back(needs_no_right ? &call.aside(shard, {"GATEWAY", "STORED", use.sha, name})
-                                      : &call.aside(shard, {"SCRIPT", "EXISTS", use.sha}));
+    requests.push_back(
+        call.parts.dialler.level >= kFourthProtocolLevel
+            ? &call.aside(shard, {"GATEWAY", "STORED", use.sha, name, call.parts.map.slots_of(shard).text()})
+            : &call.aside(shard, {"SCRIPT", "EXISTS", use.sha}));
     requests.back()->hasty_wait = kLongestScriptCheck;
+    check.asked.push_back(shard);
   }
-  call.send_all(requests,
-                [&client, &cache = call.parts.scripts, login = client.login, sha = std::string(use.sha),
-                 shards, can_tell, asks_all, needs_no_right](PartReplies parts, resp::Writer& /*reply*/) {
-                  if (needs_no_right && std::ranges::any_of(parts, is_denial)) {
-                    client.script_check = {client.position, false};
-                    return;
-                  }
-                  ScriptCache::Use* const use = cache.find(login->user, sha);
-                  client.script_check = {client.position, !can_tell};
-                  for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i) {
-                    const bool lacks_it = parts[i] == "*1\r\n:0\r\n";
-                    client.script_check.exists |= !lacks_it;
-                    if (lacks_it) use->ran_on.erase(shards[i]);
-                    if (parts[i] == "*1\r\n:1\r\n") use->note_stored(shards[i]);
-                  }
-                  // One shard's no says nothing of the others, and the next round has one witness fewer.
-                  if (!client.script_check.exists && !asks_all) client.script_check = {};
-                });
-  call.run_alone();
-  call.put_off = true;
+  // Older nodes do not answer a user who lacks SCRIPT EXISTS, whose scripts must go on working.
+  const bool trusts_denial = call.parts.dialler.level < kFourthProtocolLevel;
+  ScriptCache& cache = call.parts.scripts;
+  call.ask_first(requests, [=, &check, &cache, login = call.client.login, sha = std::string(use.sha),
+                            asked_at = cache.time()](PartReplies parts) {
+    ScriptCache::Use* const known = cache.find(login->user, sha);
+    for (std::size_t i = 0; known != nullptr && i < parts.size(); ++i) {
+      const bool failed = parts[i].starts_with('-');
+      const bool has_it = !failed && parts[i].find("\r\n:1\r\n") == parts[i].find('\r');
+      check.exists |= has_it || (trusts_denial && is_error_of_kind(parts[i], resp::Reason::kNoPermission));
+      check.met_silence |= failed && resp::worth_retrying(parts[i]);
+      if (!has_it) continue;
+      known->witness = shards[i];
+      known->sought_since = kNever;
+      if (parts[i] == "*2\r\n:1\r\n:1\r\n") known->note_stored(shards[i], asked_at);
+    }
+  });
+  return false;
+}
+
+// For a script that some shard has. If the gateway has dropped its body, this puts the call off to fetch it.
+bool has_body(Call& call, const ScriptCache::Use& use) {
+  if (use.body()) return true;
+  if (use.witness == kNoShard || std::exchange(call.client.script_check.body_asked, true)) return false;
+  Command& request = call.aside(use.witness, {"SCRIPT", "SHOW", use.sha});
+  request.hasty_wait = kLongestScriptCheck;
+  call.ask_first(std::array{&request},
+                 [&cache = call.parts.scripts, login = call.client.login](PartReplies parts) {
+                   std::string_view reply = parts.front();
+                   resp::Token body;
+                   if (reply.starts_with('$') && resp::read_token(reply, body) == resp::ReadStatus::kComplete)
+                     cache.add(login->user, body.text);
+                 });
   return false;
 }
 
@@ -86,18 +112,24 @@ ScriptCall find_script(Call& call) {
   ScriptCache::Use* const use = script.use =
       script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
   if (use == nullptr) return script;
-  if (!script.by_hash) cache.note_evaluated(*use);
-  script.eval_name = command->has(commands::kWrite) ? "EVAL" : "EVAL_RO";
+  if (!script.by_hash) return cache.note_sent(*use), script;
+  if (!use->is_brought) return script;
+  // An EVAL must neither get round a ban on the client's command, nor fail where that command would not.
+  const std::string_view eval_name = command->has(commands::kWrite) ? "EVAL" : "EVAL_RO";
+  if (!call.await_rights(*command) || call.denial_of(*command) ||
+      call.denial_of(*call.parts.table.find(eval_name)))
+    return script;
   // A transaction's shard is not known from a script with no key.
   const Client::Transaction* const transaction = call.client.transaction.get();
+  const bool knows_shard = transaction == nullptr || call.slot != kNoSlot;
   const bool is_queued = transaction != nullptr && transaction->evaluated.contains(std::string(use->sha));
-  const bool sure =
-      !is_queued && (transaction == nullptr || call.slot != kNoSlot) && use->ran_on.contains(call.shard());
-  if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
-  if (!is_queued && !may_use_copy(call, *use, inner[0])) return script;
+  const bool goes_as_eval = is_queued ? use->body() != nullptr
+                                      : !(knows_shard && use->stored_at.contains(call.shard())) &&
+                                            is_at_some_shard(call, *use, inner[0]) && has_body(call, *use);
+  if (!goes_as_eval) return script;
   script.as_eval.assign(call.args.begin(), call.args.end());
-  script.as_eval[at] = script.eval_name;
-  script.as_eval[at + 1] = *use->body;
+  script.as_eval[at] = eval_name;
+  script.as_eval[at + 1] = *use->body();
   return script;
 }
 
@@ -130,36 +162,30 @@ void run_script(Call& call) {
     if (!script.by_hash && !script.given.empty()) call.run_alone();
     return call.send(request);
   }
-  if (script.by_hash && script.as_eval.empty() && script.use->evaluated && !QUORATE_BROKEN("script_body"))
-    request.script = {script.use->body, script.eval_name, call.command.keys.inner_at, call.shard()};
-  call.send_all(std::array{&request}, [&cache = call.parts.scripts, &map = call.parts.map,
-                                       version = call.parts.map.version(), login = call.client.login,
+  call.send_all(std::array{&request}, [&cache = call.parts.scripts, login = call.client.login,
                                        sha = std::string(script.use->sha), shard = call.shard(),
-                                       once = call.command.keys.inner_at != 0,
                                        by_hash = script.by_hash](PartReplies parts, resp::Writer& reply) {
     const bool failed = parts.front().starts_with('-');
     const bool eval_denied = failed && resp::eval_denied(parts.front());
     eval_denied&& by_hash ? reply.error(text_of(resp::Reason::kNoScript)) : reply.raw(parts.front());
     ScriptCache::Use* const use = cache.find(login->user, sha);
     if (use == nullptr) return;
-    // A ONCE that is a repeat runs nothing, and under a newer map the script may have run at
-    // another shard.
-    const bool ran = !failed && !once && map.version() == version;
-    if (is_error_of_kind(parts.front(), resp::Reason::kNoScript)) use->ran_on.erase(shard);
-    if (ran) use->note_stored(shard);
-    if (eval_denied) use->stop_rewriting();
+    if (is_error_of_kind(parts.front(), resp::Reason::kNoScript)) use->stored_at.clear();
+    if (!failed && !by_hash) use->witness = shard;
+    // A user who may not send EVAL is left to get NOSCRIPT, and to load the script again.
+    if (eval_denied) use->is_brought = false;
   });
 }
 
-bool is_down(const std::string& part) {
+bool is_down_or_full(const std::string& part) {
   return (part.starts_with('-') && resp::worth_retrying(part)) ||
-         is_error_of_kind(part, resp::Reason::kInDoubt);
+         is_error_of_kind(part, resp::Reason::kInDoubt) || resp::found_no_room(part);
 }
 
-// A shard that is down must not keep clients from running scripts on the others.
+// Such a shard must not keep clients from running scripts on the others.
 std::vector<std::string> from_live_shards(PartReplies parts) {
   std::vector<std::string> answers;
-  std::ranges::remove_copy_if(parts, std::back_inserter(answers), is_down);
+  std::ranges::remove_copy_if(parts, std::back_inserter(answers), is_down_or_full);
   return answers.empty() ? std::vector{parts.front()} : answers;
 }
 
@@ -171,9 +197,10 @@ void load(Call& call) {
     const Client::FanOut& fan_out = *call.client.fan_out;
     ScriptCache::Use* const use = call.parts.scripts.add(call.client.login->user, call[2]);
     if ((use == nullptr || !fan_out.left.empty()) && write_first_error(parts, false, reply)) return;
-    for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i)
-      is_down(parts[i]) ? call.parts.scripts.note_missed(*use, fan_out.shards[i])
-                        : void(use->missed.erase(fan_out.shards[i]));
+    if (use != nullptr && answers.size() != parts.size()) {
+      call.parts.scripts.note_sent(*use);
+      use->witness = fan_out.shards[std::ranges::find_if_not(parts, is_down_or_full) - parts.begin()];
+    }
     reply.raw(answers.front());
   });
 }
@@ -200,7 +227,7 @@ void exists(Call& call) {
     reply.array(everywhere.size());
     for (std::size_t i = 0; i < everywhere.size(); ++i) {
       const ScriptCache::Use* const use = call.parts.scripts.find(call.client.login->user, call[2 + i]);
-      reply.integer(everywhere[i] || (somewhere[i] && use != nullptr && use->evaluated) ? 1 : 0);
+      reply.integer(everywhere[i] || (somewhere[i] && use != nullptr && use->is_brought) ? 1 : 0);
     }
   });
 }
@@ -249,7 +276,8 @@ void append_to_transaction(Call& call) {
   if (script.given.empty() || !script.as_eval.empty()) return;
   if (!script.by_hash) {
     if (script.use == nullptr) transaction.scripts.try_emplace(commands::sha1_hex(script.given), false);
-  } else if (script.given.size() == kShaSize) {
+  } else if (script.given.size() == kShaSize &&
+             !transaction.evaluated.contains(commands::lower(script.given))) {
     transaction.scripts.try_emplace(commands::lower(script.given), true);
   }
 }

@@ -27,6 +27,7 @@ void multi(Call& call) {
     watches->failed |= call.client.position < watches->failed_until;
   call.client.transaction =
       std::make_unique<Client::Transaction>(Client::Transaction{"*1\r\n$5\r\nMULTI\r\n"});
+  call.client.transaction->denial = call.denial_of(call.command);
   call.reply.ok();
 }
 
@@ -102,7 +103,7 @@ void send_with_bodies(Call& call, Command& request) {
     if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) || !std::exchange(client.eval_denied, false))
       return;
     for (const std::string& sha : hashes) {
-      if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->stop_rewriting();
+      if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->is_brought = false;
     }
   });
 }
@@ -114,7 +115,9 @@ void exec(Call& call) {
   const Slot slot = client.watches ? client.watches->slot : transaction.slot;
   if ((client.watches || slot == kNoSlot) && !call.await_quiet()) return;
   call.slot = slot;
-  if (transaction.rejected) {
+  if (transaction.denial) {
+    call.fail(resp::Refusal(resp::Reason::kDiscarded, {*transaction.denial}).text);
+  } else if (transaction.rejected) {
     call.fail(text_of(resp::Reason::kAborted));
   } else if (transaction.cross_slot || (transaction.slot != kNoSlot && transaction.slot != slot)) {
     call.fail(kCrossSlot);

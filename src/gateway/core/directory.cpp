@@ -27,6 +27,7 @@ class Directory::Watch final : public Link {
  private:
   void on_ready() override {
     directory_.denied_ = false;
+    if (std::exchange(directory_.was_adrift_, false)) ++directory_.dialler_.users_edition;
     // The node may have changed its shard while it had no link to push on.
     const bool was_failing = std::exchange(directory_.nodes_.at(node()).backoff, {}).failing();
     if (was_failing || !directory_.map_.known()) directory_.refresh();
@@ -102,6 +103,7 @@ Instant Directory::turn(Instant now) {
 void Directory::tend_links(Instant now) {
   next_tending_ = now + kTendEvery;
   const bool adrift = !in_touch();
+  was_adrift_ |= adrift;
   if (std::exchange(followed_version_, map_.version()) != map_.version() || adrift) {
     const std::vector<Address> listed = map_.nodes();
     std::set<Address> wanted(listed.begin(), listed.end());
@@ -153,6 +155,7 @@ void Directory::take(Watch& link, std::string_view bytes) {
     if (fields.empty()) return;
     if (fields[0].text == "busy") dialler_.busy_until[link.node()] = link.heard_at() + Dialler::kBusyFor;
     if (fields[0].text == "nodes") refresh();
+    if (fields[0].text == "users") ++dialler_.users_edition;
     if (fields.size() > 1 && fields[0].text == "replaced") map_.learn_replaced(fields[1].integer);
     if (fields.size() < 2 || fields[0].text != "shard") return;
     ++dialler_.stats.map_pushes;
@@ -175,6 +178,7 @@ void Directory::lose(Watch& link, std::string_view why, bool denied) {
   Node& node = nodes_.at(link.node());
   node.backoff.fail(dialler_.host.now(), kLongestBackoff);
   dialler_.retire(std::move(node.link));
+  was_adrift_ |= !in_touch();
 }
 
 }  // namespace quorate::gateway

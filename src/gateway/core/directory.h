@@ -62,6 +62,7 @@ class Directory {
   std::map<Address, Node> nodes_;
   std::uint64_t followed_version_ = 0;
   bool had_map_ = false;
+  bool was_adrift_ = true;  // It has had no link on which to hear that users changed.
   bool suspicious_ = false;
   Instant fetched_at_ = Instant::min();
   Instant home_failing_since_ = kNever;

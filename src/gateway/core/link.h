@@ -14,6 +14,7 @@
 #include "gateway/core/host.h"
 #include "gateway/core/options.h"
 #include "gateway/core/reply_room.h"
+#include "gateway/core/rights.h"
 #include "gateway/core/shard_map.h"
 #include "gateway/core/stats.h"
 #include "resp/errors.h"
@@ -33,6 +34,7 @@ struct Login {
   resp::Reason reason = resp::Reason::kOther;  // Of that error.
   bool being_checked = false;
   bool needs_no_password = false;  // It is the default user's, and any other password would do as well.
+  Rights rights;
 
   // Once its user is seen to have several passwords at one time, they are all here, its own first. Links try
   // them in turn, so clients stay logged in when theirs is removed, as they would at a node. One that is
@@ -80,6 +82,10 @@ struct Dialler {
   bool is_crowded(const Address& node) const;
   // A link to a run that ended with its machine's power is thereby reset.
   void feel_links_to(const Address& node);
+  // Whether a node must be asked for them. The level is 0 until a first login has brought a map.
+  bool lacks_rights_of(const Login& login) const {
+    return login.rights.edition() != users_edition && (level == 0 || level >= kFourthProtocolLevel);
+  }
   // Each logs a line, but only so often.
   void warn_seldom(std::string_view line);
   void complain(const Address& node, std::string_view fault);
@@ -92,8 +98,9 @@ struct Dialler {
   const std::string gateway_id;
   // Of the first node that answered, or its successor. Nodes of any other cluster are turned down.
   ClusterSide cluster;
-  ProtocolLevel level = 0;  // The highest that is in force there, and that this gateway knows.
-  bool recovered = false;   // The cluster has a new id, so what its old nodes said is void.
+  ProtocolLevel level = 0;          // The highest that is in force there, and that this gateway knows.
+  bool recovered = false;           // The cluster has a new id, so what its old nodes said is void.
+  std::uint64_t users_edition = 1;  // It rises whenever a node's users may have changed.
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
   std::map<Address, Instant> unreached_since;

@@ -54,15 +54,34 @@ class Logins::Attempt final : public Link {
     replies_to_reset_ = 2;
   }
 
+  // No login is accepted before its rights are known. Returns whether it has asked for them.
+  bool ask_for_rights() {
+    if (!logins_.dialler_.lacks_rights_of(*check_->login)) return false;
+    rights_asked_in_ = logins_.dialler_.users_edition;
+    send({"GATEWAY", "DENIED"});
+    return true;
+  }
+
   // A default user who has no password accepts every one.
-  void on_ready() override { check_->login->user == "default" ? try_without_login() : conclude(""); }
+  void finish() { check_->login->user == "default" ? try_without_login() : conclude(""); }
+
+  void on_ready() override {
+    if (!ask_for_rights()) finish();
+  }
   void on_reply(std::string_view reply) override {
     const bool accepted = !reply.starts_with('-');
     if (check_ == nullptr) return close();
+    if (const std::uint64_t edition = std::exchange(rights_asked_in_, 0); edition != 0) {
+      // An older node gives ERR, since it lacks the command.
+      if (!accepted && !reply.starts_with("-ERR ")) return close();
+      check_->login->rights.learn(logins_.table_, reply, edition);
+      return finish();
+    }
     if (replies_to_reset_ > 0) {
       if (--replies_to_reset_ > 0) return;
       check_->login->needs_no_password = accepted;
-      return conclude(accepted || !check_->login->user.empty() ? "" : kNoLogin);
+      if (!check_->login->user.empty()) return conclude("");
+      if (!accepted) return conclude(kNoLogin);
     }
     if (accepted) return on_ready();
     resp::access_denied(reply) ? conclude(error_text(reply)) : close();
@@ -79,10 +98,11 @@ class Logins::Attempt final : public Link {
   Logins& logins_;
   Check* check_;  // Null while it is idle.
   int replies_to_reset_ = 0;
+  std::uint64_t rights_asked_in_ = 0;  // An edition of the users, until the answer.
 };
 
-Logins::Logins(Dialler& dialler, const ShardMap& map, Directory& directory)
-    : dialler_(dialler), map_(map), directory_(directory) {}
+Logins::Logins(Dialler& dialler, const ShardMap& map, Directory& directory, const commands::Table& table)
+    : dialler_(dialler), map_(map), directory_(directory), table_(table) {}
 
 Logins::~Logins() = default;
 

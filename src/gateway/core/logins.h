@@ -10,7 +10,7 @@ namespace quorate::gateway {
 
 class Logins {
  public:
-  Logins(Dialler& dialler, const ShardMap& map, Directory& directory);
+  Logins(Dialler& dialler, const ShardMap& map, Directory& directory, const commands::Table& table);
   ~Logins();
 
   // Clients with the same name and password share one.
@@ -53,6 +53,7 @@ class Logins {
   Dialler& dialler_;
   const ShardMap& map_;
   Directory& directory_;
+  const commands::Table& table_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Login>> known_;
   std::size_t known_when_pruned_ = 0;
   std::list<Check> checks_;

@@ -77,14 +77,6 @@ struct CommandTraits {
 };
 
 struct Command : CommandTraits {
-  // For an EVALSHA whose script only one shard is known to have. At any other shard it goes as an EVAL.
-  struct Script {
-    std::shared_ptr<const std::string> body;
-    std::string_view eval_name;
-    int name_at = 0;  // The argument that says EVALSHA. The hash follows it.
-    ShardIndex known_at = kNoShard;
-  };
-
   // Whether it takes effect in order with its client's other commands for the slot.
   bool is_ordered() const { return pinned_shard == kNoShard; }
   // It names no key, and may change any.
@@ -105,7 +97,6 @@ struct Command : CommandTraits {
   // With `pinned_shard`, a node to take the place of its primary. The command changes that node's settings,
   // goes as a read on a private link, and is not sent again if that link breaks.
   std::unique_ptr<Address> pinned_node;
-  Script script;
   std::string caller;     // The client's address and name, if a node is to be told them.
   std::string preamble;   // Whole commands to send first, whose replies are dropped.
   std::string arguments;  // Of the command that counts, encoded.

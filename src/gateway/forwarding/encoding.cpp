@@ -60,19 +60,6 @@ void write_expectation(const Request& request, std::string_view tag, const Shard
   for (const std::string& word : command.expectation) writer.bulk(word);
 }
 
-void write_as_eval(const Command& command, resp::Writer& writer) {
-  QUORATE_PROBE("a gateway brings a script to another shard");
-  const std::string_view arguments = command.arguments;
-  std::string_view rest = arguments;
-  for (int i = 0; i < command.script.name_at; ++i) resp::skip_reply(rest);
-  writer.raw(arguments.substr(0, arguments.size() - rest.size()));
-  for (const std::string_view word : {command.script.eval_name, std::string_view(*command.script.body)}) {
-    resp::skip_reply(rest);
-    writer.bulk(word);
-  }
-  writer.raw(rest);
-}
-
 void write_with_timeout(const Command& command, Duration left, resp::Writer& writer) {
   const std::string_view arguments = command.arguments;
   const long long millis = std::max(to_millis(left + 999us), 1LL);
@@ -119,8 +106,6 @@ void encode(const Request& request, const ShardMap& map, Instant now, Duration l
     writer.bulk(tag);
   }
   if (cancelling) return writer.raw(kCancelArguments);
-  if (command.script.body && command.script.known_at != request.last_send.shard)
-    return write_as_eval(command, writer);
   if (request.poll_number != 0) return write_next_poll(command.arguments, request.poll_number, writer);
   if (command.timeout.offset == 0) return writer.raw(command.arguments);
   if (request.sent()->is_last_look) return write_with_timeout(command, 0ms, writer);

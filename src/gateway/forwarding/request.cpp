@@ -42,7 +42,6 @@ void Requests::free(Request& request) {
   static_cast<CommandTraits&>(command) = {};
   command.expectation.clear();
   command.caller.clear();
-  command.script.body.reset();
   empty_out(command.preamble);
   empty_out(command.arguments);
   request.forget_attempts();
