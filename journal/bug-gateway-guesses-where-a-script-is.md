@@ -18,4 +18,4 @@
 
 **Cost.** The first `EVALSHA` at each shard after an `EVAL` waits for the client's earlier commands, and takes up to three more round trips. Below level 4 each such `EVALSHA` does. If the only shard with the script is down, the others give `NOSCRIPT`, and the client sends the body again. While that shard fails over, the call waits.
 
-**Tests.** The last seven of `tests/cluster/test_gateway_scripts.py`.
+**Tests.** Seven in `tests/cluster/test_gateway_scripts.py`, from `test_a_flushed_script_does_not_run_while_the_shard_that_had_it_is_away` on.

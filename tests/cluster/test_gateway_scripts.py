@@ -374,3 +374,13 @@ def test_a_shard_is_asked_about_a_script_only_until_it_has_it(make_cluster):
         assert client.pipeline([("EVALSHA", SHA, 1, cluster.key(1))] * 100) == list(range(1, 101))
     asked = cluster.primary(1).info("commandstats")["cmdstat_gateway|stored"]
     assert int(asked.split(",")[0].removeprefix("calls=")) < 10
+
+
+def test_a_flush_that_is_denied_costs_nobody_a_script(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    cluster.run("user", cluster.address, "guest", "on nopass")
+    gateway = cluster.add_gateway()
+    with gateway.connect() as client, gateway.connect() as guest:
+        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        assert guest.call("AUTH", "guest", "any") == "OK" and guest.call("SCRIPT", "FLUSH").code == "NOPERM"
+        assert client.call("EVALSHA", SHA, 1, cluster.key(1)) == 1

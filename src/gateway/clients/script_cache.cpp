@@ -59,12 +59,6 @@ void ScriptCache::drop_body(Script& script) {
   script.body.reset();
 }
 
-void ScriptCache::clear() {
-  by_body_.clear();
-  by_sha_.clear();
-  body_bytes_ = use_bytes_ = 0;
-}
-
 void ScriptCache::visit_since(std::uint64_t& edition,
                               absl::FunctionRef<void(const std::string&, const std::string&)> visit) const {
   const std::uint64_t seen = std::exchange(edition, edition_);

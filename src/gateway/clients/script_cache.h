@@ -47,7 +47,6 @@ class ScriptCache {
   // Each result lasts until the next call. It is null for a script that is too large, or unknown.
   Use* add(std::string_view user, std::string_view body);
   Use* find(std::string_view user, std::string_view sha);
-  void clear();
   // It rises with each use of a script.
   std::uint64_t time() const { return time_; }
 

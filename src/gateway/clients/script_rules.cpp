@@ -239,10 +239,7 @@ void write_changed(PartReplies parts, resp::Writer& reply) {
 void change_everywhere(Call& call) { send_to_shards(call, write_changed, Cover::kShardsAndHeirs); }
 
 // Slots that move bring their shard's scripts, so a shard that gets some is flushed again.
-void flush_scripts(Call& call) {
-  call.parts.scripts.clear();
-  send_to_shards(call, write_changed, Cover::kSlots);
-}
+void flush_scripts(Call& call) { send_to_shards(call, write_changed, Cover::kSlots); }
 
 constexpr Rule kScriptRules[] = {
     {"eval", run_script, Rule::kQueueable},
