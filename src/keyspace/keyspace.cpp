@@ -150,9 +150,9 @@ void Keyspace::transfer(std::string_view from, std::string_view to, EffectCode c
   }
 }
 
-Keyspace::Counts Keyspace::counts() const {
+Keyspace::Counts Keyspace::counts(const SlotSet& among) const {
   Counts counts;
-  served_.for_each([&](Slot slot) {
+  (served_ & among).for_each([&](Slot slot) {
     counts.keys += count(slot);
     counts.expiring += store_.slot(slot).marked;
   });

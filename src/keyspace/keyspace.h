@@ -118,7 +118,7 @@ class Keyspace final : public replication::Dataset {
     std::size_t keys = 0;
     std::size_t expiring = 0;
   };
-  Counts counts() const;
+  Counts counts(const SlotSet& among = SlotSet::all()) const;
   // Visits a few items, expired ones too, and returns the next cursor; a scan starts and ends at zero.
   using Visit = std::function<void(const Item&)>;
   std::uint64_t scan(std::uint64_t cursor, const Visit& visit) const;

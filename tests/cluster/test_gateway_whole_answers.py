@@ -153,3 +153,21 @@ def test_a_move_that_is_tried_again_leaves_no_old_function(make_cluster):
         keys = [cluster.key(shard) for shard in range(2)]
         calls = [("FCALL", name, 1, key) for name in replaced for key in keys]
         assert len(replaced) > 100 and set(client.pipeline(calls)) == {2}
+
+
+def test_info_counts_each_slot_once_or_says_that_it_could_not(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=1)
+    with cluster.add_gateway().connect() as client, ThreadPoolExecutor() as pool:
+
+        def is_whole():
+            text = client.call("INFO", "KEYSPACE")
+            assert "silent_shards" in text or "keys=5000," in text
+            return "silent_shards" not in text
+
+        assert set(client.pipeline([("SET", n, n) for n in range(5000)])) == {"OK"}
+        for shards in 3, 2:
+            moving = pool.submit(cluster.run, "reshard", cluster.address, "--shards", shards, "--yes")
+            while not moving.done():
+                is_whole()
+            moving.result()
+            wait_until(is_whole, "a whole count")

@@ -25,7 +25,8 @@ std::vector<ShardIndex> KeyCensus::begin(const ShardMap& map, bool afresh, Insta
     Count& count = counts_[shard];
     if (map[shard].state == Shard::State::kDown) {
       count.silent = true;
-    } else if (afresh || !count.tried || now >= count.asked_at + kCountsLast) {
+    } else if (afresh || !count.tried || count.slots != map.slots_of(shard) ||
+               now >= count.asked_at + kCountsLast) {
       count.asked_at = now;
       due.push_back(shard);
     }
@@ -33,9 +34,10 @@ std::vector<ShardIndex> KeyCensus::begin(const ShardMap& map, bool afresh, Insta
   return due;
 }
 
-void KeyCensus::note(ShardIndex shard, std::string_view reply) {
+void KeyCensus::note(ShardIndex shard, const SlotSet& slots, std::string_view reply) {
   Count& count = counts_[shard];
   count.tried = true;
+  count.slots = slots;
   count.silent = reply.starts_with('-');
   if (count.silent) return;
   count.keys = number_after("db0:keys=", reply);
@@ -43,14 +45,16 @@ void KeyCensus::note(ShardIndex shard, std::string_view reply) {
 }
 
 std::string KeyCensus::lines(const ShardMap& map) const {
-  std::uint64_t keys = 0, expiring = 0, silent = 0;
+  std::uint64_t keys = 0, expiring = 0, silent = 0, slots = 0;
   for (const ShardIndex shard : map.active()) {
     const auto found = counts_.find(shard);
     const Count count = found == counts_.end() ? Count() : found->second;
     keys += count.keys;
     expiring += count.expiring;
-    silent += count.silent ? 1 : 0;
+    silent += count.silent || count.slots != map.slots_of(shard) ? 1 : 0;
+    slots += count.slots.size();
   }
+  if (silent == 0 && slots != kSlotCount) silent = 1;  // The map lacks their shard.
   std::string text;
   if (keys != 0) text += fmt::format("db0:keys={},expires={},avg_ttl=0\r\n", keys, expiring);
   if (silent != 0) text += fmt::format("silent_shards:{}\r\n", silent);

@@ -17,13 +17,15 @@ class KeyCensus {
   // The shards to ask now. Unless `afresh`, that leaves out those asked in the last second, since some
   // clients send INFO on every new connection.
   std::vector<ShardIndex> begin(const ShardMap& map, bool afresh, Instant now);
-  // Takes the shard's encoded reply to INFO KEYSPACE. After an error, its earlier count stands.
-  void note(ShardIndex shard, std::string_view reply);
-  // The lines of the section.
+  // Takes the shard's encoded reply to INFO KEYSPACE for those slots. After an error, its earlier count
+  // stands.
+  void note(ShardIndex shard, const SlotSet& slots, std::string_view reply);
+  // The lines of the section. They name silent shards unless the counts cover each slot once.
   std::string lines(const ShardMap& map) const;
 
  private:
   struct Count {
+    SlotSet slots;
     std::uint64_t keys = 0;
     std::uint64_t expiring = 0;
     bool silent = true;

@@ -98,11 +98,17 @@ void server_info(Call& call) {
   const std::string port = fmt::format("tcp_port:{}\r\n", call.client.endpoints.local.port);
   const std::vector<ShardIndex> counted = shards_to_count(call);
   std::vector requests{&call.request()};
-  for (const ShardIndex shard : counted) requests.push_back(&call.aside(shard, {"INFO", "KEYSPACE"}));
+  std::vector<SlotSet> asked;
+  for (const ShardIndex shard : counted) {
+    Command& request = *requests.emplace_back(&call.aside(shard, {"INFO", "KEYSPACE"}));
+    request.kind = Command::Kind::kScriptedRead;
+    request.slots = asked.emplace_back(call.parts.map.slots_of(shard));
+    request.expectation = {"SLOTS", request.slots.text()};
+  }
   KeyCensus& census = call.client.clients.census();
   const ShardMap& map = call.parts.map;
   call.send_all(requests, [=, &census, &map](std::span<const std::string> parts, resp::Writer& reply) {
-    for (std::size_t i = 0; i < counted.size(); ++i) census.note(counted[i], parts[i + 1]);
+    for (std::size_t i = 0; i < counted.size(); ++i) census.note(counted[i], asked[i], parts[i + 1]);
     std::string_view bytes = parts.front();
     resp::Token token;
     resp::read_token(bytes, token);

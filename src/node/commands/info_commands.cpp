@@ -39,6 +39,7 @@ struct Page {
   std::map<std::string_view, std::uint64_t>& totals_at_reset;
   bool resetting = false;
   std::string text;
+  SlotSet slots = SlotSet::all();  // Whose keys count.
 };
 
 void server_section(const Figures& node, Page& page) {
@@ -229,7 +230,7 @@ void errorstats_section(const Figures& node, Page& page) {
 }
 
 void keyspace_section(const Figures& node, Page& page) {
-  const keyspace::Keyspace::Counts counts = node.data.counts();
+  const keyspace::Keyspace::Counts counts = node.data.counts(page.slots);
   if (counts.keys > 0)
     page.add("db0", fmt::format("keys={},expires={},avg_ttl=0", counts.keys, counts.expiring));
 }
@@ -258,6 +259,8 @@ constexpr Section kSections[] = {
 void info(Call& call) {
   const Figures node = info_parts(call).figures();
   Page page{info_parts(call).stats.totals_at_reset};
+  const Expectation* const expected = call.session.expectation.get();
+  if (expected != nullptr && expected->in_force && !expected->slots.empty()) page.slots = expected->slots;
   for (const Section& section : kSections) {
     const auto asks = [&](std::string_view word) {
       return glob_match(section.title, word, true) || is_word(word, "all") || is_word(word, "everything") ||
