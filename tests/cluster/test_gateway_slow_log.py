@@ -30,3 +30,19 @@ def test_the_slow_log_tells_a_slow_node_from_a_missing_one(make_cluster):
     assert float(paused["node-ms"]) > 300 and float(missing["waiting-ms"]) > 300
     assert not entries("blpop") and "secret" not in gateway.http("/slow")
     wait_until(lambda: "The slowest: client=" in gateway.log(), "a line in the log")
+
+
+def test_the_slow_log_counts_the_gateways_own_stall(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(slow_time=1, hold_time=60), cluster.primary()
+    with gateway.connect() as client:
+        assert client.call("SET", "fare", 1) == "OK"
+        node.pause()
+        read = gateway.metric("commands_total")
+        client.send(("GET", "fare"))
+        wait_until(lambda: gateway.metric("commands_total") > read, "the request")
+        gateway.pause()
+        time.sleep(1.1)
+        node.resume()
+        gateway.resume()
+        assert client.read() == "1" and "command=get " in gateway.http("/slow")

@@ -77,7 +77,7 @@ void Call::submit(Command& request) const {
     client.refusals->judge(Requests::holding(request), client.position);
     if (client.refusals->ends_by(client.position)) client.refusals.reset();
   }
-  if (!request.blocks()) request.began_at = now;
+  if (!request.blocks()) request.began_at = now + parts.dialler.host.stalled();
   if (!is_brief(request)) {
     constexpr std::size_t kLongestName = 128;
     request.caller.assign(client.endpoints.peer).append(1, ' ').append(client.name, 0, kLongestName);

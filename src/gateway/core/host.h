@@ -83,6 +83,7 @@ class Socket {
 class Host {
  public:
   virtual Instant now() = 0;
+  virtual Duration stalled() const { return {}; }  // How much time now() has left out.
   // Output may be queued at once. A failure comes later, as on_broken().
   virtual Socket& dial(const Address& node, SocketUser& user) = 0;
   virtual std::uint64_t entropy() = 0;  // No one can guess it from earlier ones.

@@ -24,7 +24,7 @@ class RunningClock final : public Host {
   void note_slow(const SlowRequest& request) override { host_.note_slow(request); }
 
   // How far it is behind the host's clock.
-  Duration stalled() const { return stalled_; }
+  Duration stalled() const override { return stalled_; }
 
  private:
   Host& host_;

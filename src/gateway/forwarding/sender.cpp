@@ -400,8 +400,9 @@ void Sender::settle_as_not_run(Request& request, Instant now) {
 void Sender::settle(Request& request, std::string_view reply, Instant now) {
   const Command& command = request.command();
   Origin& origin = *request.origin;
-  if (now - options_.slow_time >= command.began_at)
-    parts_.dialler.host.note_slow(describe_slow(request, reply, map_, now));
+  if (const Duration stalled = parts_.dialler.host.stalled();
+      now + stalled - options_.slow_time >= command.began_at)
+    parts_.dialler.host.note_slow(describe_slow(request, reply, map_, now, stalled));
   if (command.is_ordered()) origin.order.remove(request);
   Tags::settle(request);
   if (command.carrier == Command::Carrier::kWatched) parts_.pool.end_watch(origin);

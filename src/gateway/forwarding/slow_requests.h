@@ -7,7 +7,7 @@
 namespace quorate::gateway {
 
 inline SlowRequest describe_slow(const Request& request, std::string_view reply, const ShardMap& map,
-                                 Instant now) {
+                                 Instant now, Duration stalled) {
   std::string_view arguments = request.command().arguments;
   resp::Token name;
   resp::read_token(arguments, name);
@@ -19,7 +19,7 @@ inline SlowRequest describe_slow(const Request& request, std::string_view reply,
           .shard = shard == kNoShard ? -1 : map[shard].id,
           .failed = reply.starts_with('-'),
           .setbacks = request.trouble.failures,
-          .total = now - request.command().began_at,
+          .total = now + stalled - request.command().began_at,
           .at_node = request.sent() != nullptr ? now - request.last_send.at : Duration()};
 }
 
