@@ -32,3 +32,19 @@ While a gateway is stalled, a blocked consumer closes and a producer pushes. The
 If the producer uses another gateway or a node, no fix exists: the node cannot tell this from a stall in which the consumer stays, and that one must be served.
 If both use the same gateway, the close and the push travel on different links. The gateway would have to hold every client's writes to that slot until the node had confirmed the end of the wait. That was not built.
 `BLMOVE` and streams keep the element in either case.
+
+## A write that crosses a planned stop
+
+A process that stops with no successor must close its connections, and RESP has no message that tells a client to stop sending first.
+Whenever the close leaves, a client may already have sent a write. That client sees an end with no reply, exactly as after a crash that followed the write.
+A longer wait only moves that moment. So neither a stopping gateway nor a stopping primary can rule this out for a client that keeps its connection. Only `--take-over` can, since it closes nothing.
+
+## Fixes that were weighed by reading, and not tried
+
+| Fault | Possible fix |
+| --- | --- |
+| A pop behind a local proxy | Send no pop after any half-close, at nodes too. Local clients that half-close behind a pop would then get no reply |
+| An open `WATCH` at a take-over | Send its versions with the client, once the successor has said that it reads them |
+| A second take-over | Let a replaced gateway call the serving one at a second abstract socket |
+| A path that drops only large packets | Probe a silent node with a large request and reply, and end a detour only when such a probe passes |
+| A slow refusal of a key that a migration holds | Pass the node's refusal on at once. Requests would then no longer wait through a cut-over |

@@ -171,3 +171,15 @@ def test_info_counts_each_slot_once_or_says_that_it_could_not(make_cluster):
                 is_whole()
             moving.result()
             wait_until(is_whole, "a whole count")
+
+
+def test_a_script_does_not_take_another_shards_slot_for_empty(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    own, other = cluster.key(0), cluster.key(1)
+    script = ("EVAL", "return redis.call(unpack(ARGV))", 1, own, "CLUSTER")
+    with cluster.add_gateway().connect() as client:
+        assert client.call("SET", own, 1) == client.call("SET", other, 1) == "OK"
+        for verb, rest, answer in ("COUNTKEYSINSLOT", (), 1), ("GETKEYSINSLOT", (5,), [own]):
+            assert client.call(*script, verb, key_slot(own), *rest) == answer
+            assert "only one shard" in str(client.call(*script, verb, key_slot(other), *rest))
+        assert client.call("CLUSTER", "COUNTKEYSINSLOT", key_slot(other)) == 1

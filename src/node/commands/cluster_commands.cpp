@@ -81,9 +81,14 @@ void refine_by_slot(Executor& /*executor*/, const Session& session, Args args, N
   if (session.gateway && slot && *slot >= 0 && *slot < kSlotCount) need.slot = static_cast<Slot>(*slot);
 }
 
+// A gateway's client takes the answer for the whole cluster's, so another shard's slot must not look empty.
+bool may_show_slot(const Call& call, Slot slot) {
+  return call.session.gateway ? slots_to_cover(call, slot).has_value() : require_source(call, slot);
+}
+
 void countkeysinslot(Call& call) {
   const auto slot = call.integer_between(2, 0, kSlotCount - 1, "ERR Invalid slot");
-  if (slot && require_source(call, *slot))
+  if (slot && may_show_slot(call, *slot))
     call.reply.integer(call.db.served().contains(*slot) ? call.db.count(*slot) : 0);
 }
 
@@ -91,7 +96,7 @@ void getkeysinslot(Call& call) {
   constexpr std::string_view kInvalid = "ERR Invalid slot or number of keys";
   const auto slot = call.integer_between(2, 0, kSlotCount - 1, kInvalid);
   const auto most = slot ? call.non_negative(3, kInvalid) : std::nullopt;
-  if (!most || !require_source(call, *slot)) return;
+  if (!most || !may_show_slot(call, *slot)) return;
   const std::size_t mark = call.reply.mark();
   std::int64_t count = 0;
   for (std::uint64_t cursor = 0; count < *most && call.db.served().contains(*slot);) {
