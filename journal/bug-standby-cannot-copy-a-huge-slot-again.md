@@ -1,13 +1,13 @@
-# A standby cannot copy a slot of over 1 GiB again
+# A standby could not copy a slot of over 1 GiB again
 
-**Found by** a model. It is partly fixed.
+**Found by** a model.
 
-**How it showed.** That slot kept its old state, and the rest of its shard fell behind.
+**How it showed.** That slot kept its old state, and `WAITSTANDBY` gave 0 at its source shard for good.
 
-**Cause.** A new copy is staged in memory and written as one group (B3), so its size has a limit. Passing the limit ended the whole follower, which began again at the same slot.
+**Cause.** A new copy is staged in memory and written as one group (B3), so its size has a limit. With the limit lifted, a node's memory peaked at 3.6 GB for a slot of 1.2 GB.
 
-**Fix.** Only that slot is given up, and it is tried again every 30 s. The other slots follow. `WAITSTANDBY` still gives 0 at that slot's source shard.
+**Fix.** A first fix let the other slots follow. Status now names the cause, and `quorate standby` has such a slot copied in place, as a first copy is. That bars every promotion until the copy is whole, so the command first asks and saves the standby.
 
-**Attempt.** With the limit lifted, a lone node copied a slot of 1.2 GB, but its memory peaked at 3.6 GB. That could get a node killed which has just its source's memory, so the limit stays. A full fix must stage the copy on disk.
+**Test.** `test_a_former_source_copies_a_huge_slot`, `StagedCopy.OfAnOversizedSlotHoldsUpNoOther`.
 
-**Test.** `StagedCopy.OfAnOversizedSlotHoldsUpNoOther`. The expected failure `standby_cannot_copy_a_huge_slot_again` shows the rest.
+**Cost.** It needs an operator. If the source is lost during that copy, the standby's data is only in the backup.

@@ -7,6 +7,7 @@
 #include "cli/target.h"
 #include "os/clock.h"
 #include "os/socket.h"
+#include "tools/admin/session.h"
 #include "tools/admin/sizes.h"
 #include "tools/admin/table.h"
 #include "tools/backup/follow.h"
@@ -151,6 +152,7 @@ int restore(const Arguments& arguments, const Settings& settings) {
   if (arguments.given("--match")) selection.pattern = settings.pattern;
   selection.force = settings.force;
   selection.slots = chosen_slots(arguments, settings);
+  tools::Session(settings.job().seed, settings.job().access).require_second_level();
   const std::vector<tools::Claim> numbers =
       tools::number_a_run(settings.job(), selection.slots.value_or(SlotSet::all()));
   fmt::print(stderr, "Checking the backup\n");

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "drill/session.h"
+
 namespace quorate::drill {
 namespace {
 
@@ -118,6 +120,7 @@ void Lane::record(Operation operation, const std::optional<Address>& server) {
     last_write_ = std::max(last_write_, operation.sent);
     acknowledged_.insert(std::ranges::upper_bound(acknowledged_, operation.answered), operation.answered);
   }
+  if (server && found_no_room(operation)) lacked_room_.insert(operation.answered);
   if (done || operation.writes) operations_.push_back(std::move(operation));
 }
 
@@ -163,6 +166,11 @@ Instant Lane::last_success() const {
 check::Outage Lane::longest_outage(Instant from, Instant until) const {
   const std::lock_guard lock(mutex_);
   return check::longest_outage(acknowledged_, from, until);
+}
+
+bool Lane::lacked_room(Instant from, Instant until) const {
+  const std::lock_guard lock(mutex_);
+  return lacked_room_.lower_bound(from) != lacked_room_.upper_bound(until);
 }
 
 std::vector<Operation> Lane::find(Instant from, bool (*wanted)(const Operation&)) const {

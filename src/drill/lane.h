@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <mutex>
+#include <set>
 
 #include "base/address.h"
 #include "check/promises.h"
@@ -37,6 +38,7 @@ class Lane {
   Instant last_success() const;
   Instant first_write() const;  // When it was answered.
   check::Outage longest_outage(Instant from, Instant until) const;
+  bool lacked_room(Instant from, Instant until) const;  // As a direct client was told in that time.
   // The operations sent since `from` that satisfy `wanted`.
   std::vector<check::Operation> find(Instant from, bool (*wanted)(const check::Operation&)) const;
 
@@ -73,6 +75,7 @@ class Lane {
   Instant last_write_;
   Instant last_success_;
   std::vector<Instant> acknowledged_;
+  std::set<Instant> lacked_room_;
   std::deque<check::Operation> operations_;
   ThroughGateway through_gateway_;
 };

@@ -112,7 +112,7 @@ std::vector<const Workload*> Load::choose_workloads(const client::SlotMap::Range
 }
 
 // A gateway may give up only on a shard that direct clients could not write to either, for about as long as
-// it waits for one that is down.
+// it waits for one that is down. It passes OOM on at once.
 void Load::check_gateway() {
   constexpr Duration kExcusingOutage = 1900ms;
   constexpr Duration kLookBack = 3s;
@@ -124,7 +124,9 @@ void Load::check_gateway() {
     longest_wait = std::max(longest_wait, lane.through_gateway().longest_wait);
     for (const check::Operation& operation : lane.through_gateway().failed) {
       const Instant from = std::max(operation.sent - kLookBack, lane.first_write());
-      const bool excuse = lane.longest_outage(from, operation.answered).length() >= kExcusingOutage;
+      const bool excuse = lane.longest_outage(from, operation.answered).length() >= kExcusingOutage ||
+                          (found_no_room(operation) &&
+                           lane.lacked_room(operation.sent - kLookBack, operation.answered + kLookBack));
       excused += excuse ? 1 : 0;
       if (!excuse)
         timeline_.add({"gateway",

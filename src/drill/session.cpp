@@ -21,7 +21,10 @@ bool fails_with(const Reply& reply, resp::Reason kind) {
 
 bool refuses(const Reply& reply) {
   if (!reply.is_error()) return false;
-  const resp::Reason reason = resp::reason_of(reply.text);
+  // A gateway learns only at EXEC that the node would not queue a command.
+  const resp::Reason reason =
+      resp::reason_of(fails_with(reply, resp::Reason::kInDoubt) ? std::string_view(reply.text)
+                                                                : resp::root_error(reply.text));
   return worth_retrying(reason) || remedy_for(reason) == resp::Remedy::kRoom ||
          reason == resp::Reason::kNoSeat || is_kind_of(reason, resp::Reason::kStandbyWrite);
 }
@@ -113,15 +116,15 @@ void Session::perform(const Address& node, std::span<Operation> pipeline, bool f
     start();
     std::vector<std::size_t> lengths;
     for (const Operation& operation : pipeline) lengths.push_back(queue(connection, operation, fenced));
-    bool refused = false;
+    bool refused = false, lacked_room = false;
     for (const std::size_t length : lengths) {
       std::vector<Reply> replies;
       while (replies.size() < length) replies.push_back(connection.receive());
       Operation& operation = pipeline.front();
       operation.answered = os::now();
-      operation.behind_refusal = refused;
+      operation.behind_refusal = refused || (lacked_room && operation.writes);  // Reads go on behind OOM.
       interpret(operation, std::move(replies), fenced);
-      refused |= operation.outcome == Outcome::kRefused;
+      (found_no_room(operation) ? lacked_room : refused) |= operation.outcome == Outcome::kRefused;
       pipeline = pipeline.subspan(1);
     }
   } catch (const std::runtime_error& error) {
@@ -157,6 +160,10 @@ bool Session::watch(const Address& node, const std::string& key) {
     disconnect(node);
     return false;
   }
+}
+
+bool found_no_room(const Operation& operation) {
+  return operation.outcome != Outcome::kDone && resp::found_no_room(operation.replies.at(0));
 }
 
 std::optional<Address> redirection(const Operation& operation) {

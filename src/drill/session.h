@@ -43,4 +43,7 @@ class Session {
 // Where a MOVED refusal points.
 std::optional<Address> redirection(const check::Operation& operation);
 
+// Whether it failed because its shard was short of memory or disk.
+bool found_no_room(const check::Operation& operation);
+
 }  // namespace quorate::drill

@@ -51,6 +51,7 @@ Mirror::Taken Mirror::stage(const feed::Batch& batch, const Address& sender) {
     if (staged_.slots.size() == 1) {
       if (staged_.entries.size() <= limits_.most_bytes_of_one_slot) return Taken::kWell;
       oversized_ = oversized_ | staged_.slots;
+      resting_ = resting_ | staged_.slots;
       return Taken::kSlotTooLarge;
     }
     if (staged_.entries.size() <= limits_.most_bytes) return Taken::kWell;
@@ -58,7 +59,8 @@ Mirror::Taken Mirror::stage(const feed::Batch& batch, const Address& sender) {
     return Taken::kTooLarge;
   }
   const Staged whole = std::exchange(staged_, {});
-  oversized_ = oversized_ - whole.slots;  // Its end may come before the caller has cut it off.
+  oversized_ = oversized_ - whole.slots;
+  resting_ = resting_ - whole.slots;  // Its end may come before the caller has cut it off.
   if (const SlotSet kept = not_to_replace(whole.slots | unasked_, batch.cursor->lineage());
       !(kept & whole.slots).empty() && !QUORATE_BROKEN("B9_halt")) {
     halting_ = kept;
@@ -100,7 +102,7 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
 
 bool Mirror::lost(const SlotSet& slots) {
   const bool were_followed = !(slots - unemptied_ - staged_.slots).empty();
-  unasked_ = unasked_ | (slots - oversized_);
+  unasked_ = unasked_ | (slots - resting_);
   unemptied_ = unemptied_ - slots;
   if ((staged_.slots & slots).empty()) return were_followed;
   Staged rest{staged_.slots - slots};

@@ -41,7 +41,8 @@ class Mirror {
   // Returns whether some of the slots were being followed, and not copied.
   bool lost(const SlotSet& slots);
   bool needs_copies() const { return !unasked_.empty(); }
-  void retry_oversized() { unasked_ = unasked_ | (std::exchange(oversized_, {}) - staged_.slots); }
+  void retry_oversized() { unasked_ = unasked_ | (std::exchange(resting_, {}) - staged_.slots); }
+  const SlotSet& oversized() const { return oversized_; }
   std::vector<SlotSet> begin_copies();
   // One copy is staged at a time, so one whose source does not answer must let the others go first.
   const SlotSet& staged() const { return staged_.slots; }
@@ -79,6 +80,7 @@ class Mirror {
   Cursors cursors_;
   SlotSet unasked_;    // They need a copy.
   SlotSet oversized_;  // They need one too, but their last was too large to stage.
+  SlotSet resting_;    // Those of them that wait for retry_oversized().
   SlotSet unemptied_;  // Their first copy has been asked for, and none of it has come.
   Staged staged_;
   std::size_t most_staged_slots_;

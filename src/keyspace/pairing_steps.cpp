@@ -125,6 +125,11 @@ std::string_view take_step(Pairing& slot, const Step& step, const Scene& scene) 
     slot.halted = false;
     give_up_data(slot, step);
   }
+  if (step.kind == Kind::kRecopy) {
+    if (!slot.is_standby() || slot.halted || slot.promised > step.generation)
+      return "The standby has halted, or a promotion has begun meanwhile";
+    slot.data = Data::kPartial;
+  }
   return step.kind == Kind::kTake || step.kind == Kind::kSeize ? take(slot, step, scene) : "";
 }
 

@@ -38,6 +38,7 @@ struct Step {
     kTurn,    // Stopped slots become the peer's standby, and are copied again.
     kResume,  // Halted slots are copied again.
     kRetire,  // A source stops counting on its standby.
+    kRecopy,  // Slots give up their old state, and are copied as if for the first time.
   };
 
   Kind kind = Kind::kStop;
@@ -47,10 +48,10 @@ struct Step {
   feed::Lineage peer_lineage;       // For kTurn and kResume.
   std::optional<Generation> after;  // For kStop: the highest promise that the tool has reckoned with.
   std::optional<std::vector<Side>> known_peers;  // For kLead and kJoin: it may replace no other peer.
-  SlotSet spared;  // For kStop: slots that the peer has left out. Release 0.3.0 stops those too.
+  SlotSet spared;  // It leaves these slots as they are, except in release 0.3.0.
 
   QUORATE_FIELDS(kind, own, peer, generation, peer_token, peer_lineage, after, known_peers, spared)
-  bool valid() const { return kind <= Kind::kRetire && peer && peer != own; }
+  bool valid() const { return kind <= Kind::kRecopy && peer && peer != own; }
 };
 
 // A primary's answer to a step or a question. It speaks only for `slots`.
@@ -72,9 +73,10 @@ struct Report {
   std::optional<std::vector<std::string>> functions;  // As functions_in gives them. Only a tool gets them.
   std::uint64_t micros = 0;                           // The cluster's time.
   SlotSet half_done;                                  // A restore or a migration holds them.
+  SlotSet oversized;  // A standby's that need a new copy, which is too large to stage (B3).
 
   QUORATE_FIELDS(side, slots, pairings, cursors, token, keys, end, drained, lag_ms, peer_nodes, trouble,
-                 lineage, own_nodes, unchecked, functions, micros, half_done)
+                 lineage, own_nodes, unchecked, functions, micros, half_done, oversized)
 };
 
 // The standby has committed these slots' changes up to the cursor (B4).

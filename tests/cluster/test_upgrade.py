@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import QUORATE, wait_until
+from harness import QUORATE, quorate, wait_until
 from harness.network import cut, in_group, private_network
 from message_traffic import MessageTraffic
 
@@ -242,6 +242,9 @@ if EARLIER and EARLIER.endswith("0.2.1"):
         dead, upgraded = recorded[-1]["id"], cluster.nodes[-1]
         cluster.start()
         wait_until(lambda: len(cluster.status()["nodes"]) == 6 and levels(cluster) == {1})
+        for tool, *rest in [("reshard", "--shards", 1), ("restore", folder / "saved")]:
+            refused = quorate(tool, cluster.address, *rest, "--yes", program=NEW, check=False)
+            assert "level of release 0.2.0, so nothing was changed" in refused.stderr
 
         upgraded.kill()
         upgraded.program = NEW

@@ -128,6 +128,15 @@ def test_the_ring_keeps_what_was_acknowledged_from_memory(scenario, tmp_path):
     assert int(re.search(r"Checked (\d+) answered requests", result.stdout)[1]) > 100
 
 
+def test_full_disks_behind_a_gateway_break_no_promise(tmp_path):
+    if not has_test_hosts():
+        pytest.skip("needs root, for network namespaces, FUSE and loop devices")
+    faults = ["--fault", "full-disk", "--overlap", 3, "--duration", 20, "--seed", 2]
+    result = drill("random", "--gateway", *faults, "--dir", tmp_path, *LOAD)
+    print(result.stdout, result.stderr)
+    assert result.returncode == 0
+
+
 @pytest.mark.parametrize("scenario", ["rack-loss", "partition", "power-cut", "reshard-faults", "dead-shard"])
 def test_clients_of_a_gateway_get_no_error(scenario, tmp_path):
     if SCENARIOS[scenario] == "*" and not has_test_hosts():

@@ -147,6 +147,9 @@ def test_a_backup_refuses_a_held_target_and_only_replace_restores_over_it(
     cluster.call("FLUSHALL")
     ready(follow, [peer], cluster.nodes).kill()
     assert withheld(cluster.primary().call("QUORATE", "EXPORT"))
+    connections = int(cluster.primary().info()["total_connections_received"])
+    assert "A migration" in quorate("backup", cluster.address, folder / "other", check=False).stderr
+    assert int(cluster.primary().info()["total_connections_received"]) < connections + 20
     assert (
         "A migration holds"
         in quorate("restore", cluster.address, folder / "backup", "--yes", check=False).stderr

@@ -76,6 +76,8 @@ std::string_view deed_of(standby::Step::Kind kind) {
       return "let this standby follow its recovered source";
     case kRetire:
       return "unpaired this cluster from its standby";
+    case kRecopy:
+      return "let this standby copy slots again in place";
   }
   return {};
 }

@@ -294,6 +294,7 @@ std::string_view PairKeeper::take(const Step& step) {
       {.cluster = routing.cluster, .place = {shard_, parts_.replica.end()}, .recoveries = routing.recoveries},
       parts_.data.counts().keys == 0 && half_done().empty()};
   if (const std::string_view refusal = roles_->take(step, scene); !refusal.empty()) return refusal;
+  if (step.kind == Step::Kind::kRecopy) follower_.reset();
   act_on_roles();
   if (unwritten_) write_roles();
   return {};
@@ -406,6 +407,8 @@ std::optional<Summary> PairKeeper::summary() const {
   } else if (!halted_.empty()) {
     summary.problem =
         "has halted, since its source was recovered and may lack confirmed writes; see quorate standby";
+  } else if (follower_ && !follower_->mirror().oversized().empty()) {
+    summary.problem = "cannot copy a slot of over 1 GiB again by itself; run quorate standby";
   } else if (!standing_by_.empty() && !has_room()) {
     summary.problem =
         "has paused following its source, since it is over maxmemory, or short of memory or disk";
@@ -437,6 +440,7 @@ Report PairKeeper::report() {
   report.pairings.take(pairings(), slots);
   report.cursors.take(roles_->cursors_after(keyspace::cursors_in(parts_.data.store())), slots);
   if (follower_) report.cursors.take(follower_->mirror().cursors(), following_);
+  if (follower_) report.oversized = follower_->mirror().oversized();
   const Epoch epoch = parts_.replica.view()->epoch;
   report.token = epoch.value;
   for (const auto& row : pairings().of(slots))

@@ -41,8 +41,13 @@ ArchivePart save_shard(const BackupJob& job, const std::vector<Address>& nodes, 
   if (job.as_is) next.emplace_back("ASIS");
   const auto begin = [&] {
     shard.primary = fetch_primary(nodes, job.access, shard.slots.ranges().front().first, attempts++);
-    return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(next), shard, writer,
-                progress);
+    try {
+      return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(next), shard, writer,
+                  progress);
+    } catch (client::RefusedError& error) {
+      error.lasting |= error.reason == resp::Reason::kMigrating;  // That may last for days.
+      throw;
+    }
   };
   bool done = client::retry_until(os::now() + kFailoverPatience, begin, 200ms);
   for (int i = 1; i < kRequestsInFlight; ++i) client->queue(next);
@@ -71,6 +76,8 @@ void back_up(const BackupJob& asked, BackupProgress& progress) {
             save_shard(job, nodes, shards[index], fmt::format("shard-{}.entries", index), progress);
       } catch (const std::system_error&) {
         throw;
+      } catch (const client::Error& error) {
+        if (error.lasting || tries == kMaxTries) throw;
       } catch (const std::runtime_error&) {
         if (tries == kMaxTries) throw;
       }

@@ -17,7 +17,7 @@ constexpr Duration kLookAtCopyEvery = 100ms;
 constexpr Duration kShowCopyEvery = 5s;
 constexpr Duration kLongestStandstill = 60s;
 
-void await_catch_up(Region& standby, Region& source) {
+void await_catch_up(Region& standby, Region& source, const std::function<void(const Survey&)>& recopy) {
   std::tuple<std::size_t, std::uint64_t> progress;
   Instant moved_at = os::now(), shown_at = moved_at;
   for (;; std::this_thread::sleep_for(kLookAtCopyEvery)) {
@@ -26,6 +26,11 @@ void await_catch_up(Region& standby, Region& source) {
     if (survey.any(&Pairing::halted))
       throw std::runtime_error(
           "the standby has halted, since the source was recovered; run this command again");
+    if (!survey.oversized.empty()) {
+      recopy(survey);
+      moved_at = os::now();
+      continue;
+    }
     const auto is_placed = [](const Pairing& slot) {
       return slot.is_standby() && slot.data == Pairing::Data::kPlaced && !slot.behind;
     };
@@ -172,7 +177,26 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   join.generation = lowest_generation(led);
   standby.take(join);
   drop_needless_deposed_login(source);
-  await_catch_up(standby, source);
+  bool is_saved = turns || resumes;
+  await_catch_up(standby, source, [&](const Survey& stuck) {
+    if (!stuck.functions.where(std::logical_not()).empty())
+      throw std::runtime_error(
+          fmt::format("upgrade the nodes of {} to copy a slot of over 1 GiB again", name));
+    if (!std::exchange(is_saved, true)) {
+      confirm(
+          fmt::format("Slots {0:.200} hold over 1 GiB each, so {1} cannot keep their old state while it "
+                      "copies them. This "
+                      "saves its data in {2}. It then cannot be promoted until those slots are copied.",
+                      stuck.oversized.text(), name, folder.string()));
+      set_aside_standby(standby, stuck, folder);
+    }
+    // The standby must stay promotable if its source has been lost meanwhile.
+    if (source.survey().lineage != theirs.lineage)
+      throw std::runtime_error("the source has been recovered meanwhile; run this command again");
+    Step recopy{Step::Kind::kRecopy, own.side, theirs.side, stuck.highest(&Pairing::promised)};
+    recopy.spared = SlotSet::all() - stuck.oversized;
+    standby.take(recopy);
+  });
 }
 
 }  // namespace quorate::standby

@@ -24,6 +24,7 @@ void Survey::add(const Report& report) {
   side = report.side;
   micros = std::max(micros, report.micros);
   half_done = half_done | report.half_done;
+  oversized = oversized | report.oversized;
   pairings.take(report.pairings, report.slots);
   cursors.take(report.cursors, report.slots);
   ends.set(report.slots, report.end);

@@ -32,7 +32,7 @@ struct Survey {
   Cursors cursors;
   SlotTable<feed::Place> ends;
   SlotTable<std::optional<std::vector<std::string>>> functions;
-  SlotSet drained, unchecked, half_done;
+  SlotSet drained, unchecked, half_done, oversized;
   feed::Lineage lineage;
   std::uint64_t token = 0, keys = 0;
   std::uint64_t copied_keys = 0;  // Those of them that a standby's shards have.

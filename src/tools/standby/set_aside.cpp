@@ -56,10 +56,10 @@ std::optional<std::set<std::string>> keys_changed_since(const Region& former, co
 
 void save(const Region& region, const Survey& survey, const std::filesystem::path& folder) {
   tools::BackupJob job{region.address(), region.access(), folder};
-  job.as_is = !survey.half_done.empty();
+  job.as_is = !survey.half_done.empty() || !survey.oversized.empty();
   tools::BackupProgress progress;
   tools::back_up(job, progress);
-  if (job.as_is) {
+  if (!survey.half_done.empty()) {
     fmt::print(
         "A restore or migration of slots {:.200} had not ended, so give --slots to restore the others.\n",
         survey.half_done.text());
