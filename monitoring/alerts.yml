@@ -17,11 +17,13 @@ groups:
       # The other alerts of this group need a node that answers.
       # A pod that does not run is no target, so a job that has lost all its targets counts as down for a day.
       - alert: QuorateClusterDown
-        expr: group by (job) (last_over_time(up{job=~"quorate.*"}[1d])) unless on (job) up == 1
+        expr: |
+          group by (job) (last_over_time(up{job=~"quorate.*"}[1d]))
+            unless on (job) (up == 1 unless on (job, instance) sum by (job, instance) (quorate_shards) == 0)
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "No node of {{ $labels.job }} answers"
+          summary: "No node of {{ $labels.job }} both answers and belongs to a cluster"
 
       - alert: QuorateVotersScarce
         expr: sum by (job) (quorate_roll_seated) <= max by (job) (quorate_roll_seats > 0) / 2

@@ -68,6 +68,26 @@ def test_an_old_login_runs_no_operators_command(away):
     assert get(away, "/live", "gone") == (200, "live\n")
 
 
+def test_a_second_reload_brings_back_a_node_that_missed_a_rotation(make_cluster, folder):
+    secret = write(folder / "secret", SECRET)
+    cluster = make_cluster(
+        shards=1, env={"QUORATE_PASSWORD": "root", "QUORATE_CLUSTER_SECRET_FILE": str(secret)}
+    )
+    primary, missed, _ = cluster.copies()
+    (missed.dir / "operator-key").unlink()  # As from another machine.
+    missed.pause()
+    wait_until(lambda: any(node["failed"] for node in primary.admin("STATUS")["nodes"]), "the FAIL")
+    write(secret, SECRET.upper())
+    cluster.run("reload", primary.address)
+    missed.resume()
+    wait_until(lambda: get(missed, "/ready", "") == (503, "cut off\n"), "the node to be cut off")
+    with missed.connect() as client:
+        wrong = operator_proof("neither of the two secrets", client.call("QUORATE", "PROVE")[0])
+        assert client.call("QUORATE", "PROVE", wrong).code == "ERR"
+    assert "3 nodes have read" in cluster.run("reload", primary.address).stdout
+    cluster.wait_healthy()
+
+
 def test_an_operator_proves_the_folder_or_the_secret_and_is_told_how(away, folder):
     cluster = away.cluster
     del cluster.env["QUORATE_CLUSTER_SECRET"]

@@ -6,7 +6,7 @@ import socket
 import pytest
 from harness import quorate, wait_until
 from test_certificates import issue
-from test_monitoring import get
+from test_monitoring import get, scrape
 
 
 def exchange(port, *parts, host="127.0.0.1"):
@@ -84,3 +84,21 @@ def test_a_port_with_another_use_is_refused(ports, folder):
         ((*gateway, "--http-bind", "127.0.0.2"), "--http-bind needs --http-port"),
     ):
         assert error in quorate(*words, check=False).stderr
+
+
+@pytest.mark.parametrize("copy", [0, 1], ids=["primary", "replica"])
+def test_a_node_that_reaches_no_other_counts_every_shard_as_down(make_cluster, copy):
+    cluster = make_cluster(shards=1)
+    alone = cluster.copies()[copy]
+    others = [node for node in cluster.nodes if node is not alone]
+
+    def counts():
+        seen = scrape(alone.port)
+        return seen["quorate_shards", "ok"], seen["quorate_shards", "down"]
+
+    for node in others:
+        node.pause()
+    wait_until(lambda: counts() == (0, 1), "the shard to count as down")
+    for node in others:
+        node.resume()
+    wait_until(lambda: counts() == (1, 0), "the shard to count as well")

@@ -258,6 +258,9 @@ def test_each_alert_fires_when_it_should_and_is_explained(tmp_path):
         for test in (case(quiet, []), case(quiet | changes, [name]))
     ]
     tests.append(case({"up": "1x50 stale"}, ["ClusterDown"]))  # No pod runs, so the job has no target.
+    tests.append(
+        case({"up": "1x60", 'shards{state="ok"}': "1x50 0x10"}, ["ClusterDown"])
+    )  # All came back empty.
     (tmp_path / "tests.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": tests}))
     promtool("check", "rules", ALERTS)
     promtool("test", "rules", tmp_path / "tests.yml")

@@ -200,11 +200,13 @@ def test_no_rollback_or_old_consent_removes_a_node_that_has_not_been_drained(rel
         assert change.returncode != 0 and "quorate-guard" in change.stderr
         guard = wait_until(lambda: next((pod for pod in release.pods("guard") if pod.crash), None))
         assert [f"{pod.name}." in guard.crash for pod in nodes] == [False] * 3 + [True] * 3
-        assert release.pods("node") == nodes
+        assert release.pods("node") == nodes and "rollback to the deployed revision" in guard.crash
         guard.crash = None
 
     assert_stopped(release.try_apply(shards=1))
     assert_stopped(release.helm("rollback", "quorate", "1"))
+    assert release.helm("rollback", "quorate", "2").returncode == 0
+    release.apply(shards=2)
     release.tool("reshard", "--shards", "1", "--yes")
     for pod in nodes[3:]:
         release.tool("drain", "--node", f"{pod.name}.{NODES}")

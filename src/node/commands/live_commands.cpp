@@ -155,8 +155,25 @@ void prove(Call& call) {
   const OperatorCheck& operators = live_parts(call).live.operators;
   if (call.size() == 2)
     return call.reply.bulks(std::array{OperatorCheck::challenge(call.session), operators.folder().string()});
+  static constexpr std::string_view kUnproven =
+      "ERR That proves neither the cluster secret nor access to this node's folder";
+  const std::uint64_t challenge = call.session.challenge;
   if (operators.accept(call.session, call[2])) return call.reply.ok();
-  call.fail("ERR That proves neither the cluster secret nor access to this node's folder");
+  const std::string& file = families_of(call).config.settings.cluster_secret_file;
+  if (challenge == 0 || file.empty()) return call.fail(kUnproven);
+  // The file is read last, since a disk that hangs must not keep an operator out.
+  answer_after_errand(
+      call, [file] { return os::read_secret_file(file); },
+      [&operators, &session = call.session, challenge, proof = std::string(call[2])](
+          resp::Writer& reply, std::future<std::string> secret) {
+        try {
+          const std::string filed = secret.get();
+          session.challenge = challenge;
+          operators.accept(session, proof, filed) ? reply.ok() : reply.error(kUnproven);
+        } catch (const std::runtime_error&) {
+          reply.error(kUnproven);
+        }
+      });
 }
 
 constexpr Flags kChangesSettings = kAdmin | kNoMulti | kSecret;

@@ -172,11 +172,12 @@ void add_copy(Exposition& out, const Figures& node) {
     out.add("disk_free_bytes", "Space left on the folder's file system.", *copy.disk_free_bytes);
 }
 
-void add_cluster(Exposition& out, const Figures& node) {
+void add_cluster(Exposition& out, const Figures& node, bool out_of_touch) {
   const cluster::Stats& agent = node.agent;
   const Routing& routing = node.router.routing();
+  // The map of a node that is out of touch is only the last that it heard. From there, every shard is down.
   const auto shards = [&](auto counts) -> std::uint64_t {
-    return std::ranges::count_if(routing.shards, counts);
+    return out_of_touch ? 0 : std::ranges::count_if(routing.shards, counts);
   };
   const auto serving_with = [&](std::size_t fewest, std::size_t too_many) {
     return shards([&](const Routing::Shard& shard) {
@@ -189,7 +190,8 @@ void add_cluster(Exposition& out, const Figures& node) {
            {"short", serving_with(agent.min_copies, agent.copies)},
            {"read-only", serving_with(0, agent.min_copies)},
            {"electing", shards([](auto& shard) { return shard.state == Routing::Shard::State::kElecting; })},
-           {"down", shards([](auto& shard) { return shard.state == Routing::Shard::State::kDown; })}});
+           {"down", routing.shards.size() -
+                        shards([](auto& shard) { return shard.state != Routing::Shard::State::kDown; })}});
   const std::uint64_t failed = std::ranges::count(routing.nodes, true, &Routing::Node::failed);
   out.add("nodes", "The cluster's nodes by state, as this node knows them.", "state",
           {{"live", routing.nodes.size() - failed}, {"failed", failed}});
@@ -215,13 +217,13 @@ void add_cluster(Exposition& out, const Figures& node) {
 
 }  // namespace
 
-std::string metrics(const Figures& node) {
+std::string metrics(const Figures& node, bool out_of_touch) {
   Exposition out;
   add_process(out, node);
   add_clients(out, node);
   add_standby(out, node);
   add_copy(out, node);
-  add_cluster(out, node);
+  add_cluster(out, node, out_of_touch);
   return std::move(out.text);
 }
 

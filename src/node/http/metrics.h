@@ -8,6 +8,6 @@
 namespace quorate::node {
 
 // The number of series does not depend on the size of the cluster.
-std::string metrics(const Figures& node);
+std::string metrics(const Figures& node, bool out_of_touch);
 
 }  // namespace quorate::node

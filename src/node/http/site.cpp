@@ -112,7 +112,8 @@ std::optional<Response> Site::deny(const Request& request,
 }
 
 Response Site::report_metrics() const {
-  return {HTTP_STATUS_OK, metrics(parts_.figures()), "text/plain; version=0.0.4"};
+  return {HTTP_STATUS_OK, metrics(parts_.figures(), parts_.service.out_of_touch()),
+          "text/plain; version=0.0.4"};
 }
 
 void Site::report_readiness(const Respond& respond) {

@@ -39,14 +39,16 @@ std::string OperatorCheck::challenge(commands::Session& session) {
   return challenge_text(session.challenge);
 }
 
-bool OperatorCheck::accept(commands::Session& session, std::string_view proof) const {
+bool OperatorCheck::accept(commands::Session& session, std::string_view proof,
+                           const std::string& filed_secret) const {
   const std::uint64_t challenge = std::exchange(session.challenge, 0);
   const auto proves = [&](const std::string& key) {
     if (key.empty()) return false;
     const std::string right = net::operator_proof(key, challenge_text(challenge));
     return proof.size() == right.size() && CRYPTO_memcmp(proof.data(), right.data(), right.size()) == 0;
   };
-  const bool proven = challenge != 0 && (proves(settings_.cluster_secret) || proves(key_));
+  const bool proven =
+      challenge != 0 && (proves(settings_.cluster_secret) || proves(key_) || proves(filed_secret));
   session.proven_operator |= proven;
   return proven;
 }

@@ -20,7 +20,9 @@ class OperatorCheck {
   const std::filesystem::path& folder() const { return folder_; }
   static std::string challenge(commands::Session& session);
   // Marks the session if the proof answers its challenge. A challenge is good for one try.
-  bool accept(commands::Session& session, std::string_view proof) const;
+  // `filed_secret` is what the secret's file holds now. A node that missed a rotation knows the operator's
+  // secret in no other way.
+  bool accept(commands::Session& session, std::string_view proof, const std::string& filed_secret = "") const;
 
  private:
   const Settings& settings_;
