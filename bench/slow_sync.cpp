@@ -1,4 +1,5 @@
 // Preloaded into a server, it makes every sync take SLOW_SYNC_US microseconds longer, as on a slower disk.
+// If SLOW_SYNC_IF names a file, syncs are slow only while that file exists.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,7 +12,8 @@ namespace {
 
 int sync_slowly(long call, int fd) {
   static const int delay = std::atoi(std::getenv("SLOW_SYNC_US"));
-  ::usleep(delay);
+  static const char* const only_if = std::getenv("SLOW_SYNC_IF");
+  if (only_if == nullptr || ::access(only_if, F_OK) == 0) ::usleep(delay);
   return static_cast<int>(::syscall(call, fd));
 }
 

@@ -15,4 +15,4 @@ Three tests in `tests/cluster/test_clocks.py` show all but the second case.
 
 **Cost.** Meanwhile `TIME` and new stream ids follow the node's best guess.
 
-**What failed on the way.** A model tester found that the feed dated writes by the disputed guess, so `restore --until` included later ones. A shard whose log says that it is followed waits for the time again (`test_a_followed_shard_dates_no_write_by_a_disputed_clock`).
+**What failed on the way.** A model tester found that the feed dated writes by the disputed guess, so `restore --until` included later ones. See [that bug](bug-feed-dates-writes-by-an-unchecked-clock.md).

@@ -107,7 +107,8 @@ groups:
       - alert: QuorateShedding
         expr: |
           increase(quorate_requests_shed_total[2m]) > 0
-            or (quorate_requests_shed_total unless quorate_requests_shed_total offset 2m)
+            or (quorate_requests_shed_total unless quorate_requests_shed_total offset 2m
+              unless on (job, instance) up offset 2m == 0)
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} is overloaded, and sheds requests of the user {{ $labels.user }}"
@@ -152,7 +153,8 @@ groups:
       - alert: QuorateGatewayShedding
         expr: |
           increase(quorate_gateway_requests_shed_total[2m]) > 0
-            or (quorate_gateway_requests_shed_total unless quorate_gateway_requests_shed_total offset 2m)
+            or (quorate_gateway_requests_shed_total unless quorate_gateway_requests_shed_total offset 2m
+              unless on (job, instance) up offset 2m == 0)
         labels: { severity: critical }
         annotations:
           summary: "The gateway {{ $labels.instance }} is overloaded, and sheds requests of the user {{ $labels.user }}"

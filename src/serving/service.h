@@ -9,6 +9,7 @@
 // Host::release goes to replies.release(), and Host::abandon to abandon().
 #pragma once
 
+#include "replication/feed/marks.h"
 #include "replication/shard_copy.h"
 #include "serving/admission.h"
 #include "serving/pacer.h"
@@ -44,8 +45,8 @@ class Service {
     if (router.cut_off() && !replies.empty()) abandon();
   }
   // As ShardCopy::set_time.
-  void set_time(std::int64_t millis) {
-    replica_.set_time(router.routing().level >= kThirdProtocolLevel ? millis : 0);
+  void set_time(std::int64_t millis, bool known) {
+    replica_.set_time(router.routing().level < kThirdProtocolLevel ? 0 : known ? millis : feed::kUndated);
   }
   // Of the latest record that this node's copy follows.
   Epoch epoch() const { return replica_.view() != nullptr ? replica_.view()->epoch : Epoch(); }

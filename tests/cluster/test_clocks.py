@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import Error, wait_until
-from moments import Following
+from moments import Following, next_moment, restore
 
 HOUR = 3600
 HOLD = 1800
@@ -553,23 +553,44 @@ def test_hosts_that_restart_and_disagree_serve_keys_with_no_deadline(with_clocks
     check()
 
 
-def test_a_followed_shard_dates_no_write_by_a_disputed_clock(with_clocks, folder):
-    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd", hold_time="10ms")
-    copies = cluster.copies()
-    with Following(cluster, folder / "backup") as following:
-        following.wait_saved()
-        assert cluster.call("SET", "plain", "kept") == "OK"
-    wait_until(lambda: all((node.dir / "time").exists() for node in copies), "the clocks to agree")
-    cluster.kill()
-    for node, seconds in zip(copies, (60, 120, 120), strict=True):
-        clocks.set(node.rack, seconds)
-    cluster.start(copies)
-    wait_until(lambda: all("refuses deadlines" in node.log() for node in copies), "a dispute")
-    time.sleep(2)
-    assert all(isinstance(node.call("SET", "plain", "misdated"), Error) for node in copies)
-    for node in copies:
-        clocks.set(node.rack, 0)
-    assert cluster.call("GET", "plain") == "kept"
+@pytest.mark.parametrize("case", ["followed before", "followed later", "last host"])
+def test_no_write_is_dated_by_an_unchecked_clock(with_clocks, make_cluster, folder, case):
+    if case == "last host":
+        cluster, clocks, back, absent, _ = leave_one_host(with_clocks)
+    else:
+        cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd", restart_without_silent="yes")
+        back = cluster.copies()
+        absent = [node for node in cluster.nodes if node not in back]
+    following = Following(cluster, folder / "backup", address=back[0].address)
+    assert cluster.call("SET", "{a}plain", "early") == "OK"
+    if case != "followed later":
+        with following:
+            following.wait_saved()
+    wait_until(lambda: all((node.dir / "time").exists() for node in back), "the clocks to agree")
+    cluster.kill([node for node in cluster.nodes if node.running])
+    if case == "last host":
+        reboot(back)
+    for node, hours in zip(back, (1, 2, 2), strict=False):
+        clocks.set(node.rack, hours * HOUR)
+    cluster.start(back)
+    assert cluster.call("GET", "{a}plain") == "early"
+    with following:
+        before = next_moment()
+        assert cluster.call("SET", "{a}plain", "undated") == "OK"
+        after = next_moment()
+        assert cluster.primary(cluster.shard_of("{a}")).call("EXPIRE", "{a}plain", HOUR).code == "TRYAGAIN"
+        time.sleep(2)  # A feed that would go by this clock has time to begin.
+        for node in back:
+            clocks.set(node.rack, 0)
+        cluster.start(absent)
+        end = following.wait_saved()
+    assert end <= next_moment()
+    target = make_cluster(shards=1, replicas=0)
+    for moment in before, after:
+        assert restore(target, following.folder, moment, check=False).returncode == 1
+    assert target.call("DBSIZE") == 0
+    restore(target, following.folder, end)
+    assert target.call("GET", "{a}plain") == "undated"
 
 
 def test_new_hosts_outvote_the_clock_of_a_recovery(with_clocks):

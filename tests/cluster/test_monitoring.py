@@ -261,6 +261,8 @@ def test_each_alert_fires_when_it_should_and_is_explained(tmp_path):
     tests.append(
         case({"up": "1x60", 'shards{state="ok"}': "1x50 0x10"}, ["ClusterDown"])
     )  # All came back empty.
+    for count in "requests_shed_total", "gateway_requests_shed_total":  # One scrape was missed.
+        tests.append(case({"up": "1x57 0 1 1", count: "9x57 stale 9 9"}, []))
     (tmp_path / "tests.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": tests}))
     promtool("check", "rules", ALERTS)
     promtool("test", "rules", tmp_path / "tests.yml")

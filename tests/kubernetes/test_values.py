@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 import yaml
 from control_plane import CHART, helm
-from harness import QUORATE, quorate
+from harness import QUORATE, quorate, wait_until
 
 
 def render(folder, **values):
@@ -74,5 +74,16 @@ def test_the_guard_takes_no_word_of_a_node_that_is_in_no_cluster(make_cluster):
     cluster.start()
     env = {"PATH": f"{Path(QUORATE).parent}:{os.environ['PATH']}"}
     guard = ["sh", CHART / "files/guard.sh", cluster.nodes[0].address, "0"]
+    done = subprocess.run(guard, env=env, capture_output=True, text=True)
+    assert done.returncode == 1 and "cannot say which nodes it needs" in done.stderr
+
+
+def test_the_guard_takes_no_word_from_a_node_that_is_cut_off(make_cluster):
+    cluster = make_cluster(1, 2)
+    *others, alone = cluster.copies()
+    cluster.kill(others)
+    wait_until(lambda: "isolated" in [each["kind"] for each in alone.admin("STATUS")["problems"]])
+    env = {**cluster.env, "PATH": f"{Path(QUORATE).parent}:{os.environ['PATH']}"}
+    guard = ["sh", CHART / "files/guard.sh", alone.address, "9"]
     done = subprocess.run(guard, env=env, capture_output=True, text=True)
     assert done.returncode == 1 and "cannot say which nodes it needs" in done.stderr

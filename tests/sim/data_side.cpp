@@ -34,7 +34,7 @@ void DataSide::order(replication::Order order) {
 }
 
 void DataSide::read_time() {
-  if (world_.plan.followed) front_.service().set_time(feed_time(world_.stage.now()));
+  if (world_.plan.followed) front_.service().set_time(feed_time(world_.stage.now()), true);
 }
 
 void DataSide::submit(Command command) {

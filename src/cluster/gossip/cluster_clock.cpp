@@ -132,9 +132,9 @@ void ClusterClock::weigh() {
 
   if (!trusted() && all_answered && !std::exchange(noted_dispute_, true)) {
     log_.add({.kind = EventKind::kNote,
-              .text = "the clocks of the hosts that have answered disagree, or give a time that has passed: "
-                      "this node refuses deadlines, and leads no shard that is followed, until another host "
-                      "starts, or the wrong clock is set right",
+              .text =
+                  "the clocks of the hosts that have answered disagree, or give a time that has passed: "
+                  "this node refuses deadlines until another host starts, or the wrong clock is set right",
               .node = map_.id});
   }
 }

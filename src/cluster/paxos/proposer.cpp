@@ -173,8 +173,10 @@ void Proposer::on(const Sender& from, const Reject& refusal) {
   not_before_ =
       timers_.now() + random_.between(0ms, timing_.reject_backoff * (1 << std::min(refusals_++, 6U)));
   if (refusal.voted < epoch_) return;
-  rival_needs_ = std::min(std::max(2 * rival_needs_, kRoundTripsForRival * (timers_.now() - opened_at_)),
-                          timing_.give_way_longest);
+  // One late refusal may have been held up by a cut. Only if they go on coming late is a ballot that slow.
+  const Duration measured = kRoundTripsForRival * (timers_.now() - opened_at_);
+  const auto [least, most] = std::minmax(measured, timing_.give_way_longest);
+  rival_needs_ = std::clamp((measured == most ? 4 : 2) * rival_needs_, least, most);
   rival_due_ = timers_.now() + rival_needs_;
 }
 

@@ -45,7 +45,7 @@ void Dispatcher::read_clocks() {
   const bool known = os::knows_cluster_time();
   const std::int64_t micros = os::cluster_micros(now_);
   executor_.set_time(now_, micros, known);
-  service_.set_time(micros / 1000);
+  service_.set_time(micros / 1000, known);
 }
 
 // It builds the result in its place: copying one that has just been written stalls the processor.

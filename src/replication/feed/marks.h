@@ -10,6 +10,8 @@
 namespace quorate::feed {
 
 using Millis = std::int64_t;  // The cluster's time, since 1970.
+// In place of a time, while nothing has checked the primary's clock.
+inline constexpr Millis kUndated = -1;
 
 // A place between two requests in a shard's stream.
 struct Place {

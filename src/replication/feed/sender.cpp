@@ -12,6 +12,12 @@ namespace {
 constexpr Millis kLongestStepBack = 5000;
 constexpr const char* kBeyondHistory = "their shard's history does not reach the last change that was read";
 
+bool is_undated(const Mark& mark) {
+  const auto* time = std::get_if<TimeMark>(&mark);
+  const auto* arrival = std::get_if<Arrival>(&mark);
+  return (time != nullptr && time->time == kUndated) || (arrival != nullptr && arrival->time == kUndated);
+}
+
 }  // namespace
 
 Sender::Sender(replication::Context& context, std::function<Watermark()> watermark, ClusterId cluster,
@@ -89,7 +95,7 @@ void Sender::start_at(Offset offset, Start start) {
 }
 
 bool Sender::step(std::vector<Frame>& frames, Instant now) {
-  if (!asked_.empty() && watermark_().time != 0 && known_recoveries_) begin(watermark_().slots);
+  if (!asked_.empty() && watermark_().time > 0 && known_recoveries_) begin(watermark_().slots);
   if (!asked_.empty() && now >= sent_at_ + kKeepAlive) ready_.emplace_back(Batch{});
   bool more = tap_ && (copying_ ? copy_step() : follow_step(now >= sent_at_ + gather_));
   if (tap_ && tap_->failed()) lose_all("their shard no longer has that part of its log");
@@ -180,7 +186,7 @@ bool Sender::follow_step(bool is_due) {
 bool Sender::read_stream(Offset limit) {
   const Offset at = tap_->at();
   take(tap_->take(limit), at);
-  if (tap_->is_stuck_before(limit) || (!starts_.empty() && starts_.begin()->first < tap_->at()))
+  if (tap_ && (tap_->is_stuck_before(limit) || (!starts_.empty() && starts_.begin()->first < tap_->at())))
     lose_all("the last change that was read ends at no request");
   return tap_ && !tap_->awaits_disk();
 }
@@ -203,6 +209,10 @@ void Sender::take(std::string_view entries, Offset at) {
     add_up_to_here(entries.data());
     const std::optional<Mark> mark = mark_in(*entry);
     if (!mark) continue;
+    if (is_undated(*mark)) {
+      if (!runs_.empty()) flush(here);
+      return lose_all("their shard took writes while its clock could not be checked");
+    }
     if (const auto* time = std::get_if<TimeMark>(&*mark)) time_ = std::max(time_, time->time);
     if (const auto* departure = std::get_if<Departure>(&*mark)) depart(departure->slots & slots_, here);
     if (const auto* arrival = std::get_if<Arrival>(&*mark)) join_starts(here, arrival, at);

@@ -10,8 +10,9 @@ refuse() {
 
 # The tool exits with 3 if the cluster has a problem, which the change may be meant to mend.
 status=$(quorate status "$1" --json) || [ $? = 3 ] || status={}
-# A new pod that has not joined yet knows of no node.
-printf %s "$status" | jq -e '.nodes | length > 0' >/dev/null ||
+# A pod that is new, has just restarted or is cut off may not know every node.
+printf %s "$status" | jq -e '
+  (.nodes | length > 0) and [.shards[].in_sync[]?] - [.nodes[].id] == [] and all(.problems[]; .kind != "isolated")' >/dev/null ||
   refuse "The cluster cannot say which nodes it needs. Try again, or give helm --no-hooks to go on anyway."
 needed=$(printf %s "$status" | jq -r --argjson count "$2" '
   [.shards[].in_sync[]?] as $in_sync
