@@ -11,3 +11,5 @@
 **Test.** `test_the_parts_of_a_request_fit_the_room_together`. Three of its four sizes failed without the fix.
 
 **Cost.** The largest pop or removal that a node accepts is about a quarter smaller.
+
+**What failed on the way.** A model tester found that the first fix made a script near its limit collect garbage at every command (`test_a_script_near_its_limit_collects_no_garbage_at_each_command`).

@@ -37,6 +37,11 @@ class Sandbox {
     memory_limit_ = bytes;
     collect_at_ = std::min(collect_at_, bytes / 4 * 3);
   }
+  // For a script that runs. It may be called at each command, so it hastens no collection that can wait.
+  void move_limit(std::size_t bytes) {
+    if (bytes < collect_at_ && collect_at_ <= memory_limit_) collect_at_ = bytes / 4 * 3;
+    memory_limit_ = bytes;
+  }
   std::size_t memory_limit() const { return memory_limit_; }
   bool reusable() const;
   std::size_t used_bytes() const { return used_; }

@@ -91,7 +91,7 @@ void dispatch(lua_State* lua, Context& context, resp::Writer& reply) {
 void share_allowance(Sandbox& sandbox, const Call& call) {
   const std::size_t most = call.executor.options().script_memory;
   const std::size_t left = call.allowance().left_for_others(call.db.undo_bytes());
-  sandbox.limit_memory(std::min(most, sandbox.used_bytes() + std::min(most, left)));
+  sandbox.move_limit(std::min(most, sandbox.used_bytes() + std::min(most, left)));
 }
 
 template <bool kRaises>
