@@ -47,4 +47,3 @@ A longer wait only moves that moment. So neither a stopping gateway nor a stoppi
 | An open `WATCH` at a take-over | Send its versions with the client, once the successor has said that it reads them |
 | A second take-over | Let a replaced gateway call the serving one at a second abstract socket |
 | A path that drops only large packets | Probe a silent node with a large request and reply, and end a detour only when such a probe passes |
-| A slow refusal of a key that a migration holds | Pass the node's refusal on at once. Requests would then no longer wait through a cut-over |

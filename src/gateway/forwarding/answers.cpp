@@ -270,7 +270,10 @@ void Answers::take_refusal(Request& request, const DataLink& link, resp::Refusal
     date_trouble(request, link, may_have_run ? now : std::max(request.last_send.at, link.served_at));
   request.trouble.count_failure();
 
-  bool hopeless = !passing && !request.in_doubt();
+  // A migration may last for days, so it is worth only the short wait for a shard that is down.
+  const bool lasts =
+      reason == Reason::kMigrating && now - parts_.dialler.options.down_time >= request.trouble.since;
+  bool hopeless = (!passing || lasts) && !request.in_doubt();
   if (!passing && request.trouble.doubt == Doubt::kInDoubt)
     request.trouble.last_word = std::make_unique<resp::Refusal>(refusal);
   if (reason == Reason::kForgotten) {
