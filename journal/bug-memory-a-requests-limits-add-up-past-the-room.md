@@ -13,3 +13,4 @@
 **Cost.** The largest pop or removal that a node accepts is about a quarter smaller.
 
 **What failed on the way.** A model tester found that the first fix made a script near its limit collect garbage at every command (`test_a_script_near_its_limit_collects_no_garbage_at_each_command`).
+The first fix also took the interpreter below its documented 16 MiB on a nearly full node, which stopped a script that rewrote 2.5 MB (`LittleRoom.AScriptKeepsItsLeastMemory`).

@@ -88,7 +88,8 @@ std::size_t longest_reply(const Options& options, const Command* command) {
 // The limits of a request's parts add up to more than the room, so the parts also share three quarters of it.
 Allowance allowance_for_request(const Parts& parts) {
   const std::size_t quarter = std::min(parts.options.room_for_request, SIZE_MAX / 9);
-  return {quarter * 9 / 4, parts, quarter * 3};
+  constexpr std::size_t kAlwaysAllowed = 24 << 20;  // The least interpreter, and a write of 4 MiB.
+  return {quarter * 9 / 4, parts, std::max(quarter * 3, kAlwaysAllowed)};
 }
 
 // Reading a sorted set can build its order, which an overfull shard has no room to keep.

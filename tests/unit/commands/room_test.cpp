@@ -31,6 +31,14 @@ TEST_F(LittleRoom, AWriteThatWouldNotFitChangesNothing) {
   EXPECT_TRUE(last_wrote);
 }
 
+TEST_F(LittleRoom, AScriptKeepsItsLeastMemory) {
+  executor.options().room_for_request = 4 << 20;
+  const std::string script =
+      "redis.call('ping') local held, long = {}, ('x'):rep(1024):rep(256) "
+      "for i = 1, 54 do held[i] = long .. i end return #held";
+  EXPECT_EQ(run_args({"eval", script, "0"}), run_args({"eval", "return 54", "0"}));
+}
+
 TEST_F(LittleRoom, NoValueIsLostWithItsReply) {
   const std::string large(200'000, 'x');
   run_args({"set", "string", large});
