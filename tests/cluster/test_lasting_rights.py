@@ -160,3 +160,38 @@ def test_a_file_that_valkey_has_saved_is_read(make_cluster, folder):
     node = make_cluster(shards=1, replicas=0, acl_file=write(folder / "users", users)).nodes[0]
     assert node.call("ACL", "DRYRUN", "trips", "GET", "trip:1") == "OK"
     assert node.call("ACL", "DRYRUN", "trips", "DEL", "trip:1") != "OK"
+
+
+@pytest.mark.parametrize("local", ["SETUSER trips >debug +@all", "SETUSER trips off", "DELUSER trips"])
+def test_what_one_node_was_told_of_a_user_does_not_spread(make_cluster, folder, local):
+    acl = write(folder / "acl", "user default on nopass ~* &* +@all\nuser trips on >old ~trip:* +get\n")
+    cluster = make_cluster(shards=1, acl_file=acl)
+    node = cluster.nodes[0]
+    user = "user", node.address, "trips"
+    rotation = *user, "--add-password-file", write(folder / "new", "new")
+    assert node.call("ACL", *local.split()) in ("OK", 1)
+    before = [each.call("ACL", "LIST") for each in cluster.nodes]
+    assert "ACL SETUSER or DELUSER" in refusal(cluster, *rotation)
+    assert [each.call("ACL", "LIST") for each in cluster.nodes] == before
+
+    cluster.run("reload", node.address)
+    cluster.run(*rotation)
+    for each in cluster.nodes:
+        assert [logs_in(each, "trips", word) for word in ("old", "new", "debug")] == [True, True, False]
+
+
+def test_whole_rules_replace_what_one_node_was_told_of_a_user(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    assert cluster.primary().call("ACL", "SETUSER", "trips", "on", ">debug", "+@all") == "OK"
+    cluster.run("user", cluster.address, "trips", "reset on +get")
+    assert not logs_in(cluster.primary(), "trips", "debug")
+
+
+def test_a_node_that_missed_a_reload_brings_back_no_password(make_cluster, folder):
+    line = "user default on nopass ~* &* +@all\nuser trips on >{} +get\n"
+    cluster = make_cluster(shards=1, acl_file=write(folder / "acl", line.format("old")))
+    late, *others = cluster.nodes
+    write(folder / "acl", line.format("new"))
+    assert [node.call("ACL", "LOAD") for node in others] == ["OK", "OK"]
+    assert "quorate reload" in refusal(cluster, "user", late.address, "trips", "+set")
+    assert all(logs_in(node, "trips", "new") and not logs_in(node, "trips", "old") for node in others)

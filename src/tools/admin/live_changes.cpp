@@ -252,6 +252,35 @@ std::string try_rules(EveryNode& nodes, const UserChange& change, const std::str
   }
 }
 
+// A user's first definition begins with the `present` rules of one node. What is peculiar to that node must
+// not spread, be it from ACL SETUSER or from an old file. It may be a ban, so it is not dropped unasked
+// either: every node's files must lead to the same `outcome`.
+void require_one_outcome(EveryNode& nodes, const UserChange& change, const std::string& present,
+                         const std::string& outcome) {
+  std::set<std::string> tried{present};
+  const auto leads_elsewhere = [&](const std::string& rules) {
+    try {
+      return tried.insert(rules).second && try_rules(nodes, change, rules) != outcome;
+    } catch (const client::RefusedError&) {
+      return true;  // It removes a password that these rules lack.
+    }
+  };
+  nodes.ask(share_command("ACL", change.name, 0, {"RESET"}));
+  const EveryNode::Node& first = nodes.nodes().front();
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    // A node refuses the trial if its files would lock the asker out.
+    const bool differs = node.obeyed() ? leads_elsewhere(node.reply.elements.at(1).text)
+                                       : absl::StrContains(node.trouble, "would lock you out");
+    if (!differs) continue;
+    throw std::runtime_error(fmt::format(
+        "the user {} at {} is not what the files of {} say, {}. Nothing was changed. Give all nodes the same "
+        "files and run quorate reload, or have another user give all the rules, beginning with the rule "
+        "reset",
+        shown(change.name), first.address.text(), node.address.text(),
+        &node == &first ? "since ACL SETUSER or DELUSER has changed it" : "as that node last read them"));
+  }
+}
+
 // A trial that removes the password fails if the rules lack it.
 void require_own_password(EveryNode& nodes, const std::string& name, const std::string& rules,
                           const std::string& password) try {
@@ -328,6 +357,7 @@ UserPlan plan_change(EveryNode& nodes, const UserChange& change, const client::A
                                                              : try_action(nodes, change.name, action);
   if (change.name == (access.user.empty() ? "default" : access.user))
     require_own_password(nodes, change.name, rules, access.credentials.password());
+  if (change.kind == Kind::kApplyRules && !known.value) require_one_outcome(nodes, change, before, rules);
   if (change.kind == Kind::kReset && known.value) require_no_removed_password(nodes, change.name, before);
   if (change.kind == Kind::kReset && change.name == "default") require_same_rights_in_rotation(before, rules);
   if (change.kind == Kind::kApplyRules) action = set_rules(rules);
