@@ -27,7 +27,7 @@ These were weighed on paper. The rules of the chosen one each answer a case that
 - **It moves only as far as a majority of all hosts has moved.** The median of the answers so far is not enough: a node's own rack answers first,
   and a rack may share a bad time server.
 - **Within 100 ms of the estimate, the machine's own clock is used.** NTP is better than one round trip, and a healthy cluster answers exactly as before.
-  It is a clamp and no switch, so a drifting clock causes no jump.
+  It is a clamp and no switch, so a drifting clock causes no jump. [A later fix](bug-wrong-clock-misdates-writes.md) narrowed it.
 - **A node that starts takes the time from the first peer that has it.** That answer comes sooner than a ballot can make the node a primary.
 - **If all have just started and two hosts disagree,** the earlier clock wins, since it expires nothing early, unless it is before the time
   last noted in the file `time`. No node leads by that guess, as the last section explains.

@@ -26,15 +26,21 @@ inline void set_cluster_offset(Duration offset, bool known) {
 // False while the cluster's time rests on one unchecked clock. Ask before reading the time.
 inline bool knows_cluster_time() { return cluster_time_detail::known.load(std::memory_order_acquire); }
 
-// In microseconds since 1970, on any thread. `now` must have just been read. It can step either way, but only
-// if most hosts' clocks do. A process that is no node gets its machine's clock.
+// A clock that is near the median is steadier than a node's estimate of that, and one that is far from it has
+// no say. Its say fades between the two, so that a clock that drifts causes no jump.
+constexpr std::int64_t time_between(std::int64_t own_us, std::int64_t median_us) {
+  constexpr std::int64_t kTrustedWithinMicros = 10'000;
+  const std::int64_t error = own_us - median_us;
+  const std::int64_t say = std::max<std::int64_t>(2 * kTrustedWithinMicros - std::max(error, -error), 0);
+  return median_us + std::clamp(error, -say, say);
+}
+
+// In microseconds since 1970, on any thread. `now` must have just been read. It can step either way, but far
+// only if most hosts' clocks do. A process that is no node gets its machine's clock.
 inline std::int64_t cluster_micros(Instant now = os::now()) {
-  // A clock so near the median is better than this node's estimate of that.
-  constexpr std::int64_t kTrustedWithinMicros = 100'000;
   const std::int64_t offset = cluster_time_detail::offset_us.load(std::memory_order_relaxed);
   if (offset == cluster_time_detail::kUnknown) return unix_micros();
-  const std::int64_t median = now.time_since_epoch().count() + offset;
-  return std::clamp(unix_micros(), median - kTrustedWithinMicros, median + kTrustedWithinMicros);
+  return time_between(unix_micros(), now.time_since_epoch().count() + offset);
 }
 
 // The wall clock less the monotonic one.

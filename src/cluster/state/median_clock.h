@@ -12,7 +12,8 @@ namespace quorate::cluster {
 
 inline constexpr Duration kToleratedError = 1s;
 
-inline bool clocks_agree(Duration one, Duration other) { return std::chrono::abs(one - other) <= 250ms; }
+// A few hosts can move a node's estimate by this much, so it is no more than os::time_between() ignores.
+inline bool clocks_agree(Duration one, Duration other) { return std::chrono::abs(one - other) <= 10ms; }
 
 // Corrects a time that is `known`. It follows the readings that agree with it, and goes further only as far
 // as most of all the `hosts` have gone, so those that have not answered count against a change.

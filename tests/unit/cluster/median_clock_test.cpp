@@ -18,6 +18,11 @@ TEST(MedianClock, MovesOnlyAsFarAsMostOfAllHosts) {
   EXPECT_EQ(corrected_time(0ms, {-1h, 1h}, 2), 0ms);
 }
 
+TEST(MedianClock, ARackThatIsALittleOffMovesNoOneByAnsweringFirst) {
+  EXPECT_EQ(corrected_time(0ms, {0ms, 90ms, 90ms, 90ms}, 9), 0ms);
+  EXPECT_EQ(corrected_time(90ms, {90ms, 90ms, 90ms, 0ms, 0ms, 0ms, 0ms, 0ms}, 9), 0ms);
+}
+
 TEST(MedianClock, AClockThatStraysSlowlyDragsNoOneWhileAThirdHostIsDown) {
   for (const Duration step : {-10ms, 10ms}) {
     Duration known = 0ms;
