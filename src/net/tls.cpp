@@ -58,6 +58,13 @@ std::int64_t unix_seconds(const ASN1_TIME* encoded) {
   return ::timegm(&time);
 }
 
+std::vector<std::int64_t> expiries_of(const STACK_OF(X509) * chain) {
+  std::vector<std::int64_t> ends;
+  for (int i = 0; i < sk_X509_num(chain); ++i)
+    ends.push_back(unix_seconds(X509_get0_notAfter(sk_X509_value(chain, i))));
+  return ends;
+}
+
 STACK_OF(X509) * chain_of(SSL_CTX* context) {
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, &chain);
@@ -209,18 +216,21 @@ TlsContext::TlsContext(TlsFiles files)
                                           SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
   }
   valid_from_ = unix_seconds(X509_get0_notBefore(SSL_CTX_get0_certificate(context)));
-  expires_at_ = unix_seconds(X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
-  const std::int64_t now = std::time(nullptr);
+  path_expires_at_ = unix_seconds(X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
+  chain_expiries_ = expiries_of(chain_of(context));
   const Verification check = verify_own(context, X509_PURPOSE_SSL_SERVER);
   const bool sound = X509_STORE_CTX_get_error(check.get()) == X509_V_OK;
-  for (const STACK_OF(X509) * chain : {chain_of(context), X509_STORE_CTX_get0_chain(check.get())}) {
-    for (int i = 0; i < sk_X509_num(chain); ++i) {
-      const std::int64_t end = unix_seconds(X509_get0_notAfter(sk_X509_value(chain, i)));
-      // A sound path does without what has expired, such as an old cross-signature. Some clients may need the
-      // rest.
-      if (!sound || end >= now) expires_at_ = std::min(expires_at_, end);
-    }
+  for (const std::int64_t end : sound ? expiries_of(X509_STORE_CTX_get0_chain(check.get())) : chain_expiries_)
+    path_expires_at_ = std::min(path_expires_at_, end);
+}
+
+std::int64_t TlsContext::expires_at() const {
+  const std::int64_t now = std::time(nullptr);
+  std::int64_t first = path_expires_at_;
+  for (const std::int64_t end : chain_expiries_) {
+    if (end > now) first = std::min(first, end);
   }
+  return first;
 }
 
 std::optional<TlsContext> TlsContext::reloaded(bool among_peers) const {
@@ -234,7 +244,7 @@ std::optional<TlsContext> TlsContext::reloaded(bool among_peers) const {
 // Clients may trust another authority than this one does, so for them only the dates can be judged.
 std::string TlsContext::flaw(bool among_peers) const {
   const std::int64_t now = std::time(nullptr);
-  if (now > expires_at_) return "certificate has expired";
+  if (now > expires_at()) return "certificate has expired";
   if (now < valid_from_) return "certificate is not yet valid";
   return among_peers ? flaw_among_peers() : "";
 }

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "resp/buffer.h"
 
@@ -83,8 +84,9 @@ class TlsContext {
   // The files' new contents, if any has changed. Throws like the constructor, or if a sound certificate would
   // give way to a flawed one.
   std::optional<TlsContext> reloaded(bool among_peers = false) const;
-  // Unix seconds at which the first certificate of its chain expires.
-  std::int64_t expires_at() const { return expires_at_; }
+  // Unix seconds at which the first certificate of its chain expires. A spare one, such as an old
+  // cross-signature, counts only until then: some clients may need it, but a sound path does without.
+  std::int64_t expires_at() const;
   std::int64_t valid_from() const { return valid_from_; }
   // Why a peer with the same authority would refuse the certificate, at either end of a link. Empty if none.
   std::string flaw_among_peers() const;
@@ -96,7 +98,8 @@ class TlsContext {
   std::string file_stamps_;
   std::shared_ptr<SSL_CTX> context_;
   std::int64_t valid_from_ = 0;
-  std::int64_t expires_at_ = INT64_MAX;
+  std::int64_t path_expires_at_ = INT64_MAX;
+  std::vector<std::int64_t> chain_expiries_;
 };
 
 }  // namespace quorate::net

@@ -77,7 +77,10 @@ void Trust::reload(net::Errands& errands, Health& health) {
 
 std::string Trust::certificate_trouble() const {
   const std::int64_t left = tls_->expires_at() - os::unix_micros() / 1'000'000;
-  if (left < 0) return "has a certificate that expired on " + date_of(tls_->expires_at());
+  if (left < 0) {
+    return "has a certificate that expired on " + date_of(tls_->expires_at()) +
+           (reload_failure_.empty() ? "" : ", and cannot use its changed TLS files: " + reload_failure_);
+  }
   if (!reload_failure_.empty())
     return "cannot use its changed TLS files, and keeps the old ones: " + reload_failure_;
   if (const std::string flaw = for_links_ ? tls_->flaw_among_peers() : ""; !flaw.empty())

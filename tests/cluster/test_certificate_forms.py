@@ -57,3 +57,26 @@ def test_a_spare_certificate_of_a_renewed_chain_counts_unless_it_has_expired(
     wait_until(lambda: served() == 2, "the renewed certificate")
     (expiry,) = wait_until(lambda: re.findall(r"changed TLS files.* expires on (.*) UTC", node.log()))
     assert round((datetime.fromisoformat(f"{expiry}Z").timestamp() - time.time()) / 86400) == days_left
+
+
+def test_a_spare_certificate_that_expires_while_the_node_runs_hides_no_failed_renewal(node, folder):
+    (folder / "issued").touch()
+    (folder / "ca.cnf").write_text(
+        "[ca]\ndefault_ca=elder\n[elder]\ndatabase=issued\nnew_certs_dir=.\nrand_serial=yes\n"
+        "default_md=default\npolicy=names\n[names]\ncommonName=supplied\n"
+    )
+    end = int(time.time()) + 6
+    for words in (
+        "req -x509 -newkey ed25519 -nodes -subj /CN=elder -keyout elder.key -out elder.pem",
+        "x509 -x509toreq -in root.pem -key root.key -out cross.csr",
+        "ca -batch -notext -config ca.cnf -cert elder.pem -keyfile elder.key -in cross.csr -out cross.pem "
+        f"-enddate {time.strftime('%Y%m%d%H%M%SZ', time.gmtime(end))}",
+    ):
+        subprocess.run(["openssl", *words.split()], cwd=folder, check=True, capture_output=True)
+    (folder / "next.pem").write_text((folder / "node.pem").read_text() + (folder / "cross.pem").read_text())
+    (folder / "next.pem").rename(folder / "node.pem")
+    wait_until(lambda: "Loaded the changed TLS files" in node.log(), "the longer chain")
+    wait_until(lambda: time.time() > end + 1, "the spare certificate to expire")
+    (folder / "elder.key").rename(folder / "node.key")
+    wait_until(lambda: "keeps the old ones" in node.call("QUORATE", "STATUS"), "the failed renewal")
+    assert "expired" not in node.call("QUORATE", "STATUS")
