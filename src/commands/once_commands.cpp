@@ -93,6 +93,13 @@ void repeat(Call& call, const Command& inner, const keyspace::Item& item, std::s
 // A script counts, since it is refused at its first write if that would grow.
 bool may_free(const Command& command) { return command.has(kWrite) && !command.has(kGrows); }
 
+// The table of commands knows only a least number of arguments, and leaves the rest to the handler. A script
+// may give any error.
+bool was_malformed(const Command& command, std::string_view reply) {
+  return !command.has(kRunsOthers) &&
+         (reply.starts_with("-ERR syntax error") || reply.starts_with("-ERR wrong number of arguments"));
+}
+
 void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::string token) {
   Executor::Parts& parts = call.executor.parts();
   const bool full = parts.out_of_memory();
@@ -105,7 +112,7 @@ void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::s
   parts.run_inside(call, inner, call.args.subspan(kInnerAt), call.reply);
   if (parts.current.stopped) return;
   const std::string_view reply = call.reply.since(mark);
-  if (!parts.current.wrote && (parts.current.refused || is_refusal(reply))) {
+  if (!parts.current.wrote && (parts.current.refused || is_refusal(reply) || was_malformed(inner, reply))) {
     parts.current.wrote = wrote_before;
     return;
   }

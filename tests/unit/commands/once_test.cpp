@@ -37,7 +37,8 @@ TEST_F(OnceTest, ARefusalStoresNothing) {
   for (const char* line :
        {"once {r}t 0 incr {r}", "once {r}t 9 incr elsewhere", "once {r}t 9 nonsense", "once {r}t 9 incr",
         "once {r}t 9 multi", "once {r}t 9 del {r}t", "once {r}t 9 fcall f 0",
-        "once {r}t 9 once {r}u 9 incr {r}", "once {r}t 9 evalsha 0 0"}) {
+        "once {r}t 9 once {r}u 9 incr {r}", "once {r}t 9 evalsha 0 0", "once {r}t 9 hset {r} f 1 g",
+        "once {r}t 9 set {r} 1 ex", "once {r}t 9 zadd {r} 1 m 2"}) {
     EXPECT_THAT(run(line), StartsWith("-")) << line;
     EXPECT_FALSE(last_wrote);
   }
