@@ -10,3 +10,5 @@ The file has to declare the beginnings of two of Lua's inner records, and each n
 **Tests.** `ScriptTest.LongStringsThatDifferLittleTakeNoLongerThanOthers`, and `ALongStringThatIsMadeAgainOutlivesTheCollector` for the replacement itself.
 
 **Cost.** `pairs` may visit keys of 32 bytes or more in another order than before. Lua promises no order.
+A model tester showed what that costs: a script that used an encoded table as a set's member found 4 of its 100 members after an upgrade from 0.3.0.
+The change stays. A table places its keys by the same hash, so the old order brings back the collisions for any script that indexes a table by such records. The manual and the changelog say to sort the keys.

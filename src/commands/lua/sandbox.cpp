@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "commands/lua/interning.h"
 #include "commands/lua/libraries.h"
+#include "commands/lua/source_reader.h"
 
 namespace quorate::commands::lua {
 namespace {
@@ -212,8 +213,13 @@ bool Sandbox::is_frozen(lua_State* lua, int index) {
 }
 
 int load_source(lua_State* lua, std::string_view source, const char* chunk_name) {
-  if (!source.starts_with(LUA_SIGNATURE[0]))
-    return luaL_loadbuffer(lua, source.data(), source.size(), chunk_name);
+  const lua_Reader read = [](lua_State*, void* reader, std::size_t* size) {
+    const std::string_view piece = static_cast<SourceReader*>(reader)->next();
+    *size = piece.size();
+    return piece.data();
+  };
+  SourceReader reader(source);
+  if (!source.starts_with(LUA_SIGNATURE[0])) return lua_load(lua, read, &reader, chunk_name);
   lua_pushliteral(lua, "bytecode is not accepted");
   return LUA_ERRSYNTAX;
 }

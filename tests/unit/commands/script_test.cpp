@@ -120,6 +120,20 @@ TEST_F(ScriptTest, LongStringsThatDifferLittleTakeNoLongerThanOthers) {
   EXPECT_LT(time_of("pad .. pad .. i .. 'x'"), 20 * time_of("(i .. ''):rep(103)"));
 }
 
+TEST_F(ScriptTest, ALongStringOrCommentMayHoldTwoOpeningBrackets) {
+  for (const char* script : {
+           "--[[ like [[1, 2], 3] ]] return 1",
+           "return [[a[[b]] == 'a[[b' and [[[[]] == '[[' and 1",
+           "return [[ [[ ]=] ]==]] == ' [[ ]=] ]==' and 1",
+           "return #'[[ [[ ]]' == 8 and #\"\\\"[[ [[ ]]\" == 9 and #[=[ [[ [[ ]] ]=] == 10 and 1",
+           "-- it's [[\nreturn #[[ [[ ]] - 3 --",
+           "---[[\rreturn #[[ [[ ]] - #'\\\\' - #[[[[]]",
+           "return loadstring('return #[[ [[ ]] - 3')()",
+       })
+    EXPECT_EQ(eval(script), "1") << script;
+  EXPECT_EQ(eval("return loadstring('return [[ [[ ]') == nil and 1"), "1");
+}
+
 TEST_F(ScriptTest, ALongStringThatIsMadeAgainOutlivesTheCollector) {
   EXPECT_EQ(eval("local kept, pad = {}, ('x'):rep(40) for i = 1, 200000 do local n = i % 997 "
                  "local old = kept[i % 50] if old then assert(old[1]:sub(41) + 0 == old[2]) end "
