@@ -39,7 +39,7 @@ A process that stops with no successor must close its connections, and RESP has 
 Whenever the close leaves, a client may already have sent a write. That client sees an end with no reply, exactly as after a crash that followed the write.
 A longer wait only moves that moment. So neither a stopping gateway nor a stopping primary can rule this out for a client that keeps its connection. Only `--take-over` can, since it closes nothing.
 
-## Fixes that were weighed by reading, and not tried
+## Fixes that are not finished
 
 | Fault | Possible fix |
 | --- | --- |
@@ -47,3 +47,5 @@ A longer wait only moves that moment. So neither a stopping gateway nor a stoppi
 | An open `WATCH` at a take-over | Send its versions with the client, once the successor has said that it reads them |
 | A second take-over | Let a replaced gateway call the serving one at a second abstract socket |
 | A path that drops only large packets | Probe a silent node with a large request and reply, and end a detour only when such a probe passes |
+
+[A draft](prototypes/gateway-pops-watches-and-narrow-paths.patch) has code for the pop, the `WATCH` and the large packets. It is not ready to be merged.

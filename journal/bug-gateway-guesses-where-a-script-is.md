@@ -15,6 +15,7 @@
 `SCRIPT LOAD` now treats a full shard as one that is down, so it no longer fails for the others.
 
 **Wrong turn.** The first form still took a successful `EVAL` for proof. The test beside a full shard caught that.
+A model tester then found that no shard vouched for a script whose `EVAL` had run at a full shard. That primary now keeps the hash in memory until a flush or the end of its tenure (`test_a_full_shard_vouches_for_a_script_that_it_has_run`).
 
 **Cost.** The first `EVALSHA` at each shard after an `EVAL` waits for the client's earlier commands, and takes up to three more round trips. Below level 4 each such `EVALSHA` does. If the only shard with the script is down, the others give `NOSCRIPT`, and the client sends the body again. While that shard fails over, the call waits.
 

@@ -384,3 +384,15 @@ def test_a_flush_that_is_denied_costs_nobody_a_script(make_cluster):
         assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
         assert guest.call("AUTH", "guest", "any") == "OK" and guest.call("SCRIPT", "FLUSH").code == "NOPERM"
         assert client.call("EVALSHA", SHA, 1, cluster.key(1)) == 1
+
+
+def test_a_full_shard_vouches_for_a_script_that_it_has_run(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, maxmemory="30mb")
+    full, other = cluster.key(0), cluster.key(1)
+    with cluster.add_gateway().connect() as client:
+        assert any(client.call("SET", f"{{{full}}}{n}", "x" * 500_000) != "OK" for n in range(200))
+        for n in 7, 8:
+            assert client.pipeline([("MULTI",), ("EVAL", f"return {n}", 1, full), ("EXEC",)])[-1] == [n]
+        assert [client.call("EVALSHA", sha_of("return 7"), 1, key) for key in (full, full, other)] == [7] * 3
+        assert client.call("SCRIPT", "FLUSH") == "OK"
+        assert client.call("EVALSHA", sha_of("return 8"), 1, other).code == "NOSCRIPT"

@@ -2,6 +2,9 @@
 // slot, so the whole engine can be thrown away between any two commands.
 #pragma once
 
+#include <map>
+#include <string>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,6 +36,9 @@ class Engine {
   bool reusable() const { return sandbox_.reusable() && compiled_ <= kMaxCompiled; }
   std::size_t used_bytes() const { return sandbox_.used_bytes(); }
   std::size_t reply_bytes() const { return context_.reply.size(); }  // Of a command that a script calls.
+
+  // The hashes of scripts that have run while the shard had no room to store them, with the tenure of each.
+  std::map<std::string, Tenure, std::less<>> unstored_scripts;
 
  private:
   static constexpr std::size_t kMaxCompiled = 8192;

@@ -91,7 +91,18 @@ bool run_script(Call& call, std::string_view sha, std::string_view body) {
 
 void eval(Call& call) {
   const std::string sha = sha1_hex(call[1]);
-  if (run_script(call, sha, call[1])) store(call, sha, kEvaluatedScript, call[1]);
+  if (!run_script(call, sha, call[1]) || store(call, sha, kEvaluatedScript, call[1])) return;
+  auto& unstored = lua::Engine::of(call).unstored_scripts;
+  if (unstored.size() >= kScriptsBeforeEviction) unstored.erase(unstored.begin());
+  unstored[sha] = call.executor.parts().tenure;
+}
+
+// A flush ends the engine, but one in another tenure may have run at another node.
+bool has_run_unstored(const Call& call, std::string_view sha) {
+  const Executor::Parts& parts = call.executor.parts();
+  if (!parts.lua) return false;
+  const auto found = parts.lua->unstored_scripts.find(sha);
+  return found != parts.lua->unstored_scripts.end() && found->second == parts.tenure;
 }
 
 void evalsha(Call& call) {
@@ -142,9 +153,11 @@ void stored(Call& call) {
   } catch (const std::invalid_argument&) {
     return call.fail("ERR Invalid slots");
   }
+  const Sha sha(call[2]);
+  const bool is_stored = stored_body(call, sha.view()).has_value();
   call.reply.array(2);
-  call.reply.integer(stored_body(call, Sha(call[2]).view()) ? 1 : 0);
-  call.reply.integer(all_open ? 1 : 0);
+  call.reply.integer(is_stored || has_run_unstored(call, sha.view()) ? 1 : 0);
+  call.reply.integer(is_stored && all_open ? 1 : 0);
 }
 
 void show(Call& call) {
