@@ -25,9 +25,8 @@ class Tracker final : public replication::DirtyKeys, Store::Observer {
   }
 
  private:
-  void object_leaving(const Object& /*object*/) override {}
+  void object_leaving(const Object* /*object*/) override {}
   void slot_leaving(Slot /*slot*/) override {}
-  void value_arrived(Slot /*slot*/, std::string_view /*key*/) override {}
   void value_passed(Slot slot, std::string_view from, std::string_view to, bool /*moved*/) override {
     if (keys_.contains({slot, std::string(from)})) keys_.emplace(slot, to);
   }

@@ -226,19 +226,11 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   bool reads(const Object& object) const override { return &object == walking_.object; }
 
   // The stream tells what became of a value that leaves, so its walk can stop.
-  void object_leaving(const Object& object) override {
-    if (&object == walking_.object) abandon_walk();
+  void object_leaving(const Object* object) override {
+    if (object == walking_.object) abandon_walk();
   }
   void slot_leaving(Slot slot) override {
     if (slot == walking_.key.first) abandon_walk();
-  }
-
-  void value_arrived(Slot slot, std::string_view name) override {
-    if (!reached(slot)) return;
-    const Key key(slot, name);
-    if (is_walking(key)) abandon_walk();
-    forget(key);
-    owed_[kLast].insert(key);
   }
 
   void value_passed(Slot slot, std::string_view from_name, std::string_view to_name, bool moved) override {

@@ -27,6 +27,15 @@ Store::~Store() {
   std::free(slots_);
 }
 
+template <typename Tell>
+void Store::announce(Tell tell) {
+  if (observers_.empty()) return;
+  const auto tell_all = [this, tell] {
+    for (Observer* observer : observers_) tell(*observer);
+  };
+  undo_ != nullptr ? undo_->at_commit(tell_all) : tell_all();
+}
+
 void Store::put(Handle& handle, Type type, UnixMillis deadline, std::string_view payload) {
   put(handle, {type, false, deadline, handle.key, payload.size()}, payload.data());
 }
@@ -141,7 +150,7 @@ void Store::rename(Slot slot, std::string_view from, std::string_view to) {
     Handle old = locate(slot, from);
     unlink(old);
   }
-  for (Observer* observer : observers_) observer->value_passed(slot, from, to, true);
+  announce_passed(slot, from, to, true);
 }
 
 void Store::copy(Slot slot, std::string_view from, std::string_view to) {
@@ -155,25 +164,29 @@ void Store::copy(Slot slot, std::string_view from, std::string_view to) {
   } else {
     put(target, source->type(), source->deadline(), source->payload());
   }
-  for (Observer* observer : observers_) observer->value_passed(slot, from, to, false);
+  announce_passed(slot, from, to, false);
   free_in_pace();
 }
 
 void Store::drop(Slot slot) {
   SlotItems& items = slots_[slot];
   if (items.table.empty()) return;
-  for (Observer* observer : observers_) observer->slot_leaving(slot);
+  announce([slot](Observer& observer) { observer.slot_leaving(slot); });
   if (undo_ == nullptr || !undo_->take(slot, items)) dead_tables_.push_back(std::move(items.table));
   items = {};
 }
 
 void Store::announce_leaving(const Item& item) {
   if (!item.boxed()) return;
-  for (Observer* observer : observers_) observer->object_leaving(item.object());
+  announce([object = &item.object()](Observer& observer) { observer.object_leaving(object); });
 }
 
-void Store::announce_restored(Slot slot, std::string_view key) {
-  for (Observer* observer : observers_) observer->value_arrived(slot, key);
+void Store::announce_passed(Slot slot, std::string_view from, std::string_view to, bool moved) {
+  if (undo_ != nullptr && !observers_.empty()) {
+    from = undo_->keep(from);
+    to = undo_->keep(to);
+  }
+  announce([=](Observer& observer) { observer.value_passed(slot, from, to, moved); });
 }
 
 void Store::discard(Object& object) {

@@ -37,16 +37,15 @@ struct Handle {
 
 class Store {
  public:
-  // What an open snapshot cursor has to know.
+  // What an open snapshot cursor has to know. Like the stream, it hears of a request that can be undone only
+  // once that is committed.
   class Observer {
    public:
     virtual ~Observer() = default;
     // Between its steps, so that the object must not move.
     virtual bool reads(const Object& /*object*/) const { return false; }
-    virtual void object_leaving(const Object& object) = 0;
+    virtual void object_leaving(const Object* object) = 0;  // One that the same request made may be gone.
     virtual void slot_leaving(Slot slot) = 0;
-    // The key's value has changed in a way that no effect tells.
-    virtual void value_arrived(Slot slot, std::string_view key) = 0;
     // `to` got its value from `from`, by an effect that does not spell the value out. An object that has
     // `moved` does not count as leaving.
     virtual void value_passed(Slot slot, std::string_view from, std::string_view to, bool moved) = 0;
@@ -108,8 +107,10 @@ class Store {
   void install(Handle& handle, Item* item);
   ItemTable::Place place_of(Handle& handle) const;
   void unlink(Handle& handle);
+  template <typename Tell>
+  void announce(Tell tell);
   void announce_leaving(const Item& item);
-  void announce_restored(Slot slot, std::string_view key);
+  void announce_passed(Slot slot, std::string_view from, std::string_view to, bool moved);
   void discard(Object& object);
 
   // Fresh zeroed memory, so that only the slots that a node uses become resident.

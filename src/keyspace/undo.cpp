@@ -57,6 +57,7 @@ bool Undo::take(Slot slot, SlotItems& items) {
 
 void Undo::commit() {
   store_.undo_ = nullptr;
+  for (const Step& step : at_commit_) step.run(step.self);
   for (Object* object : left_) store_.discard(*object);
   for (auto& [slot, items] : dropped_) store_.dead_tables_.push_back(std::move(items.table));
   close();
@@ -75,26 +76,24 @@ void Undo::roll_back() {
   close();
 }
 
-// Open snapshots have been told that values left, and the stream will not say where they went.
 void Undo::restore(const Saved& saved) {
   Handle handle = store_.locate(saved.slot, saved.key());
   if (saved.image == nullptr) return store_.erase(handle);
   store_.put(handle, saved.image->shape(), saved.image->payload().data());
-  store_.announce_restored(saved.slot, saved.key());
 }
 
 void Undo::restore(Slot slot, SlotItems& items) {
   store_.slot(slot).table.drain(Item::destroy);
   store_.slot(slot) = std::move(items);
-  if (store_.observers_.empty()) return;
-  store_.slot(slot).table.for_each([&](const Item* item) { store_.announce_restored(slot, item->key()); });
 }
 
 void Undo::close() {
   constexpr std::size_t kMaxKeptSteps = 4096;
   for (HashTable<Saved>& table : saved_) table.drain([](const Saved*) {});
-  steps_.clear();
-  if (steps_.capacity() > kMaxKeptSteps) steps_.shrink_to_fit();
+  for (std::vector<Step>* steps : {&steps_, &at_commit_}) {
+    steps->clear();
+    if (steps->capacity() > kMaxKeptSteps) steps->shrink_to_fit();
+  }
   if (!arrived_.empty()) arrived_.clear();
   left_.clear();
   for (Object* bin : std::exchange(bins_, {})) store_.discard(*bin);

@@ -51,8 +51,7 @@ class Undo {
   // Add a step right beside the change that it reverses, with no effect recorded between the two.
   template <typename Reverse>
   void add(Reverse reverse) {
-    static_assert(std::is_trivially_destructible_v<Reverse>);
-    steps_.push_back({[](void* self) { (*static_cast<Reverse*>(self))(); }, place(std::move(reverse))});
+    steps_.push_back(step_for(std::move(reverse)));
   }
 
   // For the store. Call the first before any change to a key's item.
@@ -61,6 +60,10 @@ class Undo {
   // Each returns whether the log has taken it, in which case it must not be freed.
   bool take(Object& object);
   bool take(Slot slot, SlotItems& items);
+  template <typename Action>
+  void at_commit(Action action) {
+    at_commit_.push_back(step_for(std::move(action)));
+  }
 
  private:
   struct Step {
@@ -81,6 +84,11 @@ class Undo {
     own_bytes_ += sizeof(T) + 2 * sizeof(Step) + kAddedByRollback;
     return new (arena_.allocate(sizeof(T), alignof(T))) T(std::move(value));
   }
+  template <typename Action>
+  Step step_for(Action action) {
+    static_assert(std::is_trivially_destructible_v<Action>);
+    return {[](void* self) { (*static_cast<Action*>(self))(); }, place(std::move(action))};
+  }
   void restore(const Saved& saved);
   void restore(Slot slot, SlotItems& items);
   void close();
@@ -92,6 +100,7 @@ class Undo {
   std::vector<char> first_block_ = std::vector<char>(16 << 10);
   std::pmr::monotonic_buffer_resource arena_{first_block_.data(), first_block_.size()};
   std::vector<Step> steps_;
+  std::vector<Step> at_commit_;
   std::array<HashTable<Saved>, 2> saved_;  // Only a key of the library slot can have another key's name.
   absl::flat_hash_set<const Object*> arrived_;
   std::vector<Object*> left_;

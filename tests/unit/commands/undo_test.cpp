@@ -125,6 +125,29 @@ TEST_F(UndoTest, EveryKindOfChangeIsTakenBackAndOpenSnapshotsStayRight) {
   }
 }
 
+// A snapshot that had to begin a key again and again would in the end copy all of it at once.
+TEST_F(UndoTest, ASnapshotGoesOnThroughAKeyWhoseChangesAreUndone) {
+  clock_step = 400ms;
+  for (const std::string_view fill : {"rpush {{t}}k {0}{1}", "sadd {{t}}k {0}{1}", "zadd {{t}}k {0} {0}{1}",
+                                      "hset {{t}}k {0} {1}", "xadd {{t}}k * {0} {1}"}) {
+    run("flushall");
+    for (int i = 0; i < 600; ++i) run(fmt::format(fmt::runtime(fill), i, std::string(100, 'v')));
+    for (const std::string change : {"expire {t}k 9000", "del {t}k", "rename {t}k {t}other", "flushall"}) {
+      SCOPED_TRACE(fmt::format("{}, {}", fill, change));
+      keyspace::Keyspace copy;
+      const auto cursor = db.snapshot(SlotSet(key_slot("t"), key_slot("t")));
+      using Step = replication::SnapshotCursor::Step;
+      for (Step step = Step::kMore; step != Step::kDone;) {
+        std::string piece;
+        ASSERT_NE(step = cursor->next(piece, 4000), Step::kPinned);
+        ASSERT_TRUE(copy.apply(piece));
+        ASSERT_NO_FATAL_FAILURE(expect_stopped_without_trace({change}));
+      }
+      ASSERT_EQ(copy.digest(), db.digest());
+    }
+  }
+}
+
 TEST_F(UndoTest, NothingLeaks) {
   clock_step = 400ms;
   const auto used = [&] {
