@@ -15,4 +15,4 @@ Closing the link pins no backlog at the primary, and placement needs no knowledg
 
 **Tests.** `test_a_copy_takes_no_more_data_than_its_memory_holds`, for each of the three sources, and `data_ceiling_test.cpp`. No test has a kernel that enforces the limit, and the machine's ceiling has only the unit test.
 
-**Still open.** A model tester found that a paused load never gives its folder up, even once the shard's data would fit (`memory_paused_load_outlasts_its_data`). After a power cut, the shard and `recover` also wait for that node. No fix was tried.
+**Later finds.** [That rule was too narrow](bug-memory-full-node-never-loads-again.md), and [a paused load outlasted its data](bug-memory-paused-load-outlasts-its-data.md).

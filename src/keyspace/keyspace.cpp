@@ -265,6 +265,10 @@ bool Keyspace::await_load_room() { return !lanes_ || lanes_->await_room(); }
 
 bool Keyspace::await_load() { return !lanes_ || lanes_->await_all(); }
 
+void Keyspace::load_sparingly() {
+  if (lanes_) lanes_->save_memory();
+}
+
 bool Keyspace::end_load() {
   const bool sound = !lanes_ || lanes_->finish();
   lanes_.reset();

@@ -184,6 +184,8 @@ class Keyspace final : public replication::Dataset {
   bool await_load_room() override;
   bool await_load() override;
   bool end_load() override;
+  // The rest of a load that is under way needs no more memory than applying the stream would.
+  void load_sparingly();
   void clear() override;
   bool free_cleared() override;
   std::unique_ptr<replication::SnapshotCursor> interleaved_snapshot() override;

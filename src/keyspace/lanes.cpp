@@ -32,8 +32,20 @@ Lanes::Lanes(Store& store, const Options& options)
 Lanes::~Lanes() {
   cancelled_ = true;
   while (!submitted_.empty()) retire(kBriefWait);
+  end_threads();
+}
+
+void Lanes::end_threads() {
   for (Lane& lane : lanes_) hand_over(lane);
   if (!lanes_.empty()) field_names.stop_sharing();
+  lanes_.clear();
+}
+
+void Lanes::save_memory() {
+  saves_memory_ = started_ = true;
+  retire({});
+  spare_.clear();
+  if (submitted_.empty()) end_threads();
 }
 
 void Lanes::start() {
@@ -148,6 +160,10 @@ void Lanes::retire(Duration patience) {
 }
 
 bool Lanes::has_room() {
+  if (saves_memory_) {
+    save_memory();
+    return lanes_.empty();
+  }
   retire({});
   const auto idle = [](const Lane& lane) { return lane.shares == 0; };
   return submitted_bytes_ < kBatchesAhead * options_.batch_bytes ||

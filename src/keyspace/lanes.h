@@ -40,6 +40,8 @@ class Lanes {
   bool await_all();
   // Waits for every entry. False if any was malformed.
   bool finish();
+  // Gives up the threads and their queue, once they have applied that. The owner then applies each batch.
+  void save_memory();
 
  private:
   // One lane's part of a batch.
@@ -67,12 +69,14 @@ class Lanes {
   bool deal(std::string_view entries);
   void apply_share(Lane& lane, Batch& batch, Share& share);
   void retire(Duration patience);
+  void end_threads();
   void hand_over(Lane& lane);
 
   Store& store_;
   const Options options_;
   const unsigned width_;  // The shares of a batch. There may be fewer lanes.
   bool started_ = false;
+  bool saves_memory_ = false;
   bool sound_ = true;
   std::unique_ptr<Batch> filling_;
   std::deque<std::unique_ptr<Batch>> submitted_;
@@ -82,7 +86,7 @@ class Lanes {
   std::atomic<bool> cancelled_ = false;
   std::mutex mutex_;
   std::condition_variable batch_finished_;
-  std::deque<Lane> lanes_;  // None if no thread could be started. The owner then applies each batch.
+  std::deque<Lane> lanes_;  // With none, the owner applies each batch.
 };
 
 }  // namespace quorate::keyspace

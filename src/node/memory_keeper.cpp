@@ -68,6 +68,7 @@ Instant MemoryKeeper::tick(Instant now) {
     machines_ceiling_.measure(data, gauge_.room() + leeway);
   }
   if (budget_.tick(now)) {
+    least_overhead_ = std::min(least_overhead_, budget_.used() - data);
     own_ceiling_.measure(data, static_cast<std::int64_t>(whole - budget_.used()) - leeway);
     parts_.replica.set_short_of_memory(budget_.exhausted());
     parts_.executor.options().room_for_request =
@@ -76,9 +77,13 @@ Instant MemoryKeeper::tick(Instant now) {
     const std::size_t slack = keyspace::heap.wasted_bytes();
     parts_.upkeep.hurry(slack > budget_.least() / 2 && budget_.room() < slack + budget_.least());
   }
-  // What this node could itself have let in must load again, though loading needs more memory than serving.
+  if (budget_.room() < 2 * budget_.least()) parts_.data.load_sparingly();
+  // Whatever the budget could have let in here must load again, under any settings and in any role.
+  const bool could_hold = data + least_overhead_ <= whole - Budget::reserve_of(whole);
   const std::uint64_t limit = parts_.settings.maxmemory;
-  const bool allowed = limit == 0 || (limit < whole && std::cmp_less_equal(data, limit + limit / 32));
+  const bool allowed =
+      limit == 0 ||
+      (could_hold && (parts_.replica.loading() || std::cmp_less_equal(data, limit + limit / 32)));
   parts_.replica.set_outgrown((!allowed && own_ceiling_.is_passed_by(data)) ||
                               (automatic_ && machines_ceiling_.is_passed_by(data)));
   return budget_.due();

@@ -37,9 +37,10 @@ class MemoryKeeper {
   memory::ProcessMeter meter_;
   memory::Budget budget_{meter_};
   MemoryGauge gauge_;
-  memory::DataCeiling own_ceiling_;       // By this process's limit.
-  memory::DataCeiling machines_ceiling_;  // By what other processes leave.
-  bool automatic_ = false;                // Whether maxmemory is.
+  memory::DataCeiling own_ceiling_;                          // By this process's limit.
+  memory::DataCeiling machines_ceiling_;                     // By what other processes leave.
+  std::size_t least_overhead_ = memory::Budget::kUnlimited;  // That it has ever needed beside its data.
+  bool automatic_ = false;                                   // Whether maxmemory is.
 };
 
 }  // namespace quorate::node

@@ -38,7 +38,10 @@ Instant Copy::turn(Instant now, bool contested) {
     loader_.emplace(options_, stream_, disk_, log_index_);
   }
   compaction_.note_data();
-  if (loader_ && outgrown_) return now + kPollMemoryEvery;
+  if (loader_ && outgrown_ && loader_->needs_memory()) {
+    has_paused_ = true;
+    return now + kPollMemoryEvery;
+  }
   if (loader_) load(now);
   if (loader_) return now;
   tend_old_log(now);
@@ -94,6 +97,7 @@ void Copy::load(Instant now) {
   if (!loaded && loader_->must_start_again()) {
     QUORATE_PROBE("skim_given_up");
     may_skim_ = false;
+    must_load_ = loader_->has_word();
     stream_.clear({});
     log_index_.clear();
     disk_.rewind();

@@ -43,7 +43,9 @@ class Copy {
   bool loading() const { return loader_ || began_ || reread_after_; }
   // Loading has read all, and waits only for a log that cannot be written.
   bool stuck_loading() const { return began_ && began_failed_; }
-  bool loads_much() const { return loader_ && may_skim_ && loader_->has_much_to_read(); }
+  bool loads_much() const {
+    return loader_ && !rereading() && (has_paused_ ? !must_load_ : may_skim_ && loader_->has_much_to_read());
+  }
   // As Loader::set_reach.
   void set_reach(const wire::Reach& reach) {
     if (loads_much()) loader_->set_reach(reach);
@@ -183,7 +185,9 @@ class Copy {
   LogIndex log_index_;
   std::optional<Loader> loader_;
   bool may_skim_ = true;
-  LogMark began_;  // Set while the Began record is not synced.
+  bool has_paused_ = false;  // A load, for lack of memory.
+  bool must_load_ = false;   // A skim has found something that must be kept.
+  LogMark began_;            // Set while the Began record is not synced.
   bool began_failed_ = false;
   std::optional<Holding> on_disk_;  // Since a discard, until a snapshot replaces it.
   LogMark reread_after_;            // Set while it rereads.

@@ -177,8 +177,9 @@ struct Reach {
   History history;
   Offset end;
   Offset from;
+  std::optional<std::uint64_t> snapshot_bytes;  // As the Dataset's. Releases before 0.3.1 give none.
 
-  QUORATE_FIELDS(history, end, from)
+  QUORATE_FIELDS(history, end, from, snapshot_bytes)
 };
 
 // The order is the wire format: add at the end. A reader skips the kinds that it does not know.

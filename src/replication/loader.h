@@ -33,6 +33,8 @@ class Loader {
   void set_reach(const wire::Reach& reach) { reach_ = reach; }
   // Then it has been of no use, and a new one must be made with no word.
   bool must_start_again() const { return skimming_ && !may_skim(); }
+  bool has_word() const { return reach_.from != Offset(); }
+  bool needs_memory() const { return progress_ == Progress::kMore && !skimming_ && !may_skim(); }
 
  private:
   enum class Progress { kMore, kEnded, kDamaged };

@@ -1,5 +1,6 @@
 // While a large copy reads its disk, asks the primary whether that data will be of any use. If it will not,
-// the copy reads only its log, and shelves its files as it would for a full copy.
+// the copy reads only its log, and shelves its files as it would for a full copy. A copy that has run out of
+// memory keeps asking, since the shard's data may shrink.
 #pragma once
 
 #include "replication/context.h"
@@ -28,6 +29,7 @@ class Scout {
   LinkId link_;
   Epoch asked_in_;
   bool answered_ = false;
+  bool starts_over_ = false;  // For lack of memory.
   Instant retry_at_{};
 };
 

@@ -58,6 +58,7 @@ class ShardCopy {
   void set_short_of_memory(bool is_short);
   // The node's memory can hold no more data. A load then pauses, and a follower that is not in sync stops.
   void set_outgrown(bool outgrown);
+  bool loading() const;  // From its own disk.
   std::size_t backlog_bytes() const;
   // Lowers Options::backlog_bytes, or raises it again. A quarter always stays, which is twice what a Brake
   // allows.

@@ -95,6 +95,10 @@ def test_the_kernel_takes_little_of_a_burst_before_the_server_runs(make_cluster,
             assert client.read() == "OK"
 
 
+def is_too_small(cluster):
+    return any(problem["kind"] == "too-small" for problem in cluster.status()["problems"])
+
+
 def peak_memory(node):
     status = Path(f"/proc/{node.pid}/status").read_text()
     peak, files = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) << 10 for name in ("VmHWM", "RssFile"))
@@ -116,9 +120,7 @@ def test_a_copy_takes_no_more_data_than_its_memory_holds(make_cluster, in_contai
         replica.wipe()
     replica.wrapper = in_container(small)
     replica.start()
-    wait_until(
-        lambda: any(problem["kind"] == "too-small" for problem in cluster.status()["problems"]), "its report"
-    )
+    wait_until(lambda: is_too_small(cluster), "its report")
     assert int(replica.info()["budget_data"]) < small
     assert peak_memory(replica) < small
     assert cluster.call("SET", "more", 1) == "OK"
@@ -129,8 +131,32 @@ def test_a_copy_takes_no_more_data_than_its_memory_holds(make_cluster, in_contai
 
 
 @pytest.mark.slow
-def test_a_full_node_loads_again_in_the_same_container(make_cluster, in_container):
-    cluster = make_cluster(shards=1, replicas=0, start=False, maxmemory="95%")
+@pytest.mark.parametrize("alone", [False, True])
+def test_a_copy_that_could_not_load_rejoins_once_the_data_fits(make_cluster, in_container, alone):
+    cluster = make_cluster(shards=1, replicas=2)
+    replica, other = cluster.replicas()
+    for number in range(150):
+        assert cluster.call("SET", number, "v" * 1_000_000) == "OK"
+    cluster.wait_healthy()
+    cluster.stop([replica])
+    replica.wrapper = in_container(128 << 20)
+    replica.start()
+    wait_until(lambda: is_too_small(cluster), "its report")
+    if alone:
+        replica.pause()
+    for number in range(10, 150):
+        assert cluster.call("DEL", number) == 1
+    if alone:
+        other.kill()
+        replica.resume()
+    wait_until(lambda: replica in cluster.copies() and not is_too_small(cluster), "it to rejoin")
+    assert int(replica.info()["budget_data"]) > 10_000_000
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("maxmemory, later", [("95%", "95%"), ("100%", "100%"), ("80%", "190mb")])
+def test_a_full_node_loads_again_in_the_same_container(make_cluster, in_container, maxmemory, later):
+    cluster = make_cluster(shards=1, replicas=0, start=False, maxmemory=maxmemory)
     (node,) = cluster.nodes
     node.wrapper = in_container(TOTAL)
     cluster.start()
@@ -144,5 +170,6 @@ def test_a_full_node_loads_again_in_the_same_container(make_cluster, in_containe
                 break
     assert batch > 500
     node.kill()
+    node.settings["maxmemory"] = later
     node.start()
     assert cluster.call("GET", f"{{{batch - 1}}}0") == "v" * 100

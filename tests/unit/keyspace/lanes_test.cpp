@@ -58,14 +58,21 @@ std::string sessions_of(Keyspace& data) {
   return entries;
 }
 
-void expect_same_as_one_thread(unsigned threads) {
+void expect_same_as_one_thread(unsigned threads, std::size_t saves_memory_after) {
   const std::size_t used_before = Keyspace::used_bytes();
   {
     const std::vector<std::string> entries = mixed_entries(threads);
     Keyspace loaded, applied;
     {
       Lanes lanes(loaded.store(), {.threads = threads, .batch_bytes = 20'000});
-      for (const std::string& entry : entries) ASSERT_TRUE(lanes.apply(entry));
+      for (std::size_t index = 0; index < entries.size(); ++index) {
+        if (index == saves_memory_after) {
+          lanes.save_memory();
+          while (!lanes.await_room()) continue;
+          EXPECT_EQ(loaded.digest() != Keyspace().digest(), index > 0);
+        }
+        ASSERT_TRUE(lanes.apply(entries[index]));
+      }
       ASSERT_TRUE(lanes.finish());
     }
     for (const std::string& entry : entries) ASSERT_TRUE(applied.apply(entry));
@@ -81,13 +88,17 @@ void expect_same_as_one_thread(unsigned threads) {
 
 // A new thread has given out no codes yet.
 TEST(Lanes, LoadWhatOneThreadWould) {
-  for (const unsigned threads : {1, 2, 5}) std::thread(expect_same_as_one_thread, threads).join();
+  for (const unsigned threads : {1, 2, 5}) std::thread(expect_same_as_one_thread, threads, SIZE_MAX).join();
+}
+
+TEST(Lanes, LeaveTheRestToTheOwnerWhenMemoryIsShort) {
+  for (const std::size_t after : {0, 20'000}) std::thread(expect_same_as_one_thread, 4, after).join();
 }
 
 TEST(Lanes, DoWithoutThreadsThatCannotBeStarted) {
   std::thread([] {
     const NoThreads none;
-    expect_same_as_one_thread(4);
+    expect_same_as_one_thread(4, SIZE_MAX);
   }).join();
 }
 
