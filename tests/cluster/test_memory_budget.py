@@ -1,6 +1,7 @@
 """One budget covers what clients hold in the kernel too, at a node and at a gateway."""
 
 import contextlib
+import os
 import re
 import socket
 import ssl
@@ -163,13 +164,12 @@ def test_a_full_node_loads_again_in_the_same_container(make_cluster, in_containe
     cluster.create(1, 0)
     with node.connect() as client:
         for batch in range(10_000):
-            if (
-                client.call("MSET", *(word for n in range(2000) for word in (f"{{{batch}}}{n}", "v" * 100)))
-                != "OK"
-            ):
+            words = [word for n in range(2000) for word in (f"{{{batch}}}{n}", os.urandom(50).hex())]
+            if client.call("MSET", *words) != "OK":
                 break
+            written = words
     assert batch > 500
     node.kill()
     node.settings["maxmemory"] = later
     node.start()
-    assert cluster.call("GET", f"{{{batch - 1}}}0") == "v" * 100
+    assert cluster.call("GET", written[0]) == written[1]
