@@ -12,3 +12,5 @@ Giving the files up at the first pause was rejected. A brief shortage on the mac
 **Cost.** The frame `Reach` has one more field, which older nodes skip. Such a node also skims beside a lone primary. If that primary is lost before the full copy ends, the node needs more memory, as before, and may need `quorate recover` too.
 
 **Test.** `test_a_copy_that_could_not_load_rejoins_once_the_data_fits`.
+
+**Still open.** After a power cut, the shard and `recover` wait for such a node (`memory_paused_load_holds_up_a_restart`). Going on without its log would break F4, since the other folders may have been rolled back unseen. The node could skim its log and report only its position, but that changes a rule of safety, and has not been modelled or tried.

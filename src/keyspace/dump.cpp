@@ -16,10 +16,13 @@ enum class Form : std::uint8_t { kPayload = 0, kEntry = 1 };
 
 std::uint64_t checksum(std::string_view bytes) { return Digest().add(bytes).value(); }
 
-void record_whole(const Object& object, Recorder out, Allowance allowance = Allowance()) {
+void record_whole(const Object& object, Recorder out, Allowance allowance = Allowance(),
+                  const std::function<void()>& between_steps = {}) {
   constexpr std::size_t kStep = 1 << 20;
-  for (const std::unique_ptr<Walk> walk = object.walk(); !walk->next(out, kStep);)
+  for (const std::unique_ptr<Walk> walk = object.walk(); !walk->next(out, kStep);) {
     allowance.require(out.written());
+    if (between_steps) between_steps();
+  }
 }
 
 bool is_empty(const Object& object) {
@@ -49,7 +52,8 @@ bool restore_object(Keyspace& keyspace, std::string_view key, Type type, std::st
 
 }  // namespace
 
-std::string dump(const Item& item, Allowance allowance, std::optional<UnixMillis> live_at) {
+std::string dump(const Item& item, Allowance allowance, std::optional<UnixMillis> live_at,
+                 const std::function<void()>& between_steps) {
   std::string payload;
   ByteWriter out(payload);
   const bool walked = item.boxed() && item.type() != Type::kString;
@@ -67,7 +71,7 @@ std::string dump(const Item& item, Allowance allowance, std::optional<UnixMillis
         live.set(field);
       });
     }
-    record_whole(skips ? live : item.object(), {writer, 0, "."}, allowance);
+    record_whole(skips ? live : item.object(), {writer, 0, "."}, allowance, between_steps);
     writer.close();
   } else if (item.type() == Type::kHash) {
     out.raw(SpelledHash(PackedHash(item.payload())).bytes());

@@ -33,7 +33,7 @@ void sismember(Call& call) {
 
 void write_all(Call& call, const Collection<Set>& set) {
   call.reply.set(set.size());
-  if (set) set->for_each([&](std::string_view name) { call.reply.bulk(name); });
+  if (set) set->for_each([&](std::string_view name) { call.spend(), call.reply.bulk(name); });
 }
 
 void smembers(Call& call) {

@@ -31,6 +31,7 @@ template <bool kNames, bool kValues>
 void list_fields(Call& call, Hash& hash) {
   kNames&& kValues ? call.reply.map(hash.size()) : call.reply.array(hash.size());
   hash.for_each([&](const Field& field) {
+    call.spend();
     if (kNames) call.reply.bulk(field.name);
     if (kValues) call.reply.bulk(field.value);
   });

@@ -113,7 +113,7 @@ void dump(Call& call) {
   const Item* item = call.db.find(call[1]);
   if (item == nullptr) return call.reply.null();
   call.reply.bulk(keyspace::dump(*item, Allowance(call.executor.options().room_for_request),
-                                 call.db.hides_fields_due_before()));
+                                 call.db.hides_fields_due_before(), [&] { call.check_time(); }));
 }
 
 void rdbdump(Call& call) try {
@@ -201,6 +201,7 @@ void keys(Call& call) {
   std::size_t count = 0;
   std::vector<const Item*> expired;
   const keyspace::Keyspace::Visit visit = [&](const Item& item) {
+    call.spend();
     if (call[1] != "*" && !glob_match(call[1], item.key())) return;
     if (item.expired(call.now_ms)) return expired.push_back(&item);
     call.reply.bulk(item.key());

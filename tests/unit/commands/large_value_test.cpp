@@ -99,6 +99,21 @@ TEST_F(LargeValueTest, RemovedElementsGoBackWhereTheyWereInOnePass) {
   }
 }
 
+TEST_F(LargeValueTest, AReadOfAWholeValueOrShardIsGivenUpInTime) {
+  for (int i = 0; i < 1000; ++i) run("rpush {k}l " + std::string(8000, 'v'));
+  repeat({"sadd", "{k}s", "#"}, 60'000);
+  repeat({"hset", "{k}h", "#", "#"}, 60'000);
+  for (int i = 0; i < 60'000; i += 1000) {
+    std::string line = "mset";
+    for (int key = i; key < i + 1000; ++key) line += " {k}" + std::to_string(key) + " v";
+    run(line);
+  }
+  executor.options().request_time = Options().request_time;
+  clock_step = 5s;
+  for (const char* line : {"keys *", "keys *absent", "dump {k}l", "smembers {k}s", "hgetall {k}h"})
+    EXPECT_THAT(run(line).substr(0, 80), HasSubstr("-ERR The request was stopped after")) << line;
+}
+
 TEST_F(LargeValueTest, ARequestThatComputesForTooLongIsGivenUp) {
   repeat({"zadd", "{k}z", "#", "#"}, 40'000);
   repeat({"sadd", "{k}s", "#"}, 40'000);
