@@ -22,4 +22,6 @@ The message is now cut first (`Moves.OneBadPathInTheTargetStopsNoRangeOfScattere
 
 ## A target with no replica
 
-This is still open (`blocked_path_to_a_single_copy_stalls_reshard`). The target would have to dial the source, or a third node would have to carry the move's link. Both need new messages, and neither has been tried.
+From level 4, a target that gets no offer dials the source and asks for one. That also serves a source that can dial no one. Each range then begins about a second late. `test_slots_move_to_a_single_copy_that_their_source_cannot_dial` shows it.
+
+If neither node can dial the other, the resharding still stalls (`blocked_path_to_a_single_copy_stalls_reshard`). A third node would have to carry the link, which was not tried.

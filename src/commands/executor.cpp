@@ -161,7 +161,11 @@ void Parts::run(Call& call) {
   try {
     if (!knows_time) [[unlikely]]
       require_time_for_keys(call);
-    if ((call.command.flags & (kGrows | kRunsOthers)) == kGrows) call.require_room(size_of(call.args));
+    if ((call.command.flags & (kGrows | kRunsOthers)) == kGrows) {
+      call.require_room(size_of(call.args));
+      // A script that has written may pass maxmemory, but full disks have no such margin.
+      current.began_overfull |= db.undoable() && host.shortage();
+    }
     // A wait that has run out has had nothing to take, whatever its keys hold by now.
     const bool timed_out = call.session.blocked && call.session.blocked->end == Blocked::End::kTimeout;
     timed_out ? call.reply.null_array() : call.command.handler(call);

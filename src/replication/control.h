@@ -40,8 +40,8 @@ struct Member {
 struct Transfer {
   MoveId id;
   SlotSet slots;
-  // For an outgoing one: the client address of the target's primary, while that is known to have it staged.
-  std::optional<Address> target;
+  // The client address of the other shard's primary, while the target is known to have it staged.
+  std::optional<Address> peer;
 
   friend bool operator==(const Transfer&, const Transfer&) = default;
 };

@@ -66,7 +66,7 @@ class Followers {
   // How much of it the whole wait set had synced at the last count.
   void count_syncs() { wait_set_.count_syncs(context_.copy.synced()); }
   Offset synced() const { return wait_set_.synced(); }
-  bool two_have_synced(Offset end) const;  // This copy, and one of the record.
+  bool one_has_synced(Offset end) const;  // A follower that the record names.
   // For a move: asks to go on without the followers that have not synced this much.
   void drop_those_without(Offset synced, Instant now);
   // The oldest part of the stream that a linked follower lacks, or a logger may.

@@ -108,6 +108,13 @@ struct Offer {
   QUORATE_FIELDS(id, users)
 };
 
+// From level 4, a target that gets no Offer connects to the source, and asks for it on that link.
+struct AskOffer {
+  MoveId id;
+
+  QUORATE_FIELDS(id)
+};
+
 // The next bytes of an Export.
 struct MoveChunk {
   bool last = false;
@@ -184,7 +191,7 @@ struct Reach {
 
 // The order is the wire format: add at the end. A reader skips the kinds that it does not know.
 using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt, Wanted,
-                           LoggerHello, Seal, Sealed, AskReach, Reach>;
+                           LoggerHello, Seal, Sealed, AskReach, Reach, AskOffer>;
 
 // Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
 // which has its round, so that nobody has to gather it first.

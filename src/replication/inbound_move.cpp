@@ -41,7 +41,9 @@ bool InboundMove::turn(bool may_write, Instant now) {
 
 // Under `ack-after memory`, nothing else shows up a slow disk.
 void InboundMove::drop_laggards(Executed& awaited, Instant now) {
-  if (context_.view->ack_after != AckAfter::kMemory || !followers_.two_have_synced(awaited.end)) return;
+  if (context_.view->ack_after != AckAfter::kMemory || context_.copy.synced() < awaited.end ||
+      !followers_.one_has_synced(awaited.end))
+    return;
   const Timing& timing = context_.timing();
   const Duration clock = followers_.clock().read(now);
   awaited.laggards_due =

@@ -27,6 +27,13 @@ bool OutboundMove::over() const {
   return !view.outgoing || view.outgoing->id != transfer_.id;
 }
 
+bool OutboundMove::offer(LinkId link, MoveId id) {
+  if (stage_ != Stage::kOffering || id != transfer_.id || link == link_) return false;
+  close_link();
+  wire::send(context_.host, link_ = link, wire::Offer{transfer_.id, context_.users});
+  return true;
+}
+
 bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
   if (receipt.frames < frames_confirmed_ || receipt.frames > frames_sent_) return false;
   if (stage_ == Stage::kCopying) longest_wait_ = std::max(longest_wait_, now - progress_at_);
@@ -84,8 +91,7 @@ Instant OutboundMove::turn(Instant now) {
     if (latest - source_->needs().value_or(latest) > context_.options.frame_bytes) source_->start_over();
     if (link_) return give_up;
     if (now < retry_at_) return retry_at_;
-    link_ = context_.host.connect(*transfer_.target);
-    wire::send(context_.host, link_, wire::Offer{transfer_.id, context_.users});
+    offer(context_.host.connect(*transfer_.peer), transfer_.id);
     return give_up;
   }
   if (stage_ != Stage::kConfirming) return std::min(give_up, send_chunks(now));

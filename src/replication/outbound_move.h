@@ -20,6 +20,8 @@ class OutboundMove {
   bool over() const;
   LinkId link() const { return link_; }
 
+  // Goes on over that link, unless another has begun to carry the move.
+  bool offer(LinkId link, MoveId id);
   bool receive(const wire::Receipt& receipt, Instant now);
   void link_closed(Instant now);
   Instant turn(Instant now);

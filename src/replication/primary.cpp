@@ -180,6 +180,7 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
             return true;
           },
           [&](const wire::Offer& offer) { return accept(link, offer); },
+          [&](const wire::AskOffer& ask) { return outbound_ && outbound_->offer(link, ask.id); },
           [&](const wire::MoveChunk& chunk) {
             if (chunk.followed) note_reader(now);
             return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
@@ -198,6 +199,7 @@ bool Primary::accept(LinkId link, const wire::Offer& offer) {
   if (offer.users != context_.users || !followers_.have_same_users()) return false;
   if (inbound_ && (inbound_->started() || inbound_->link() == link)) return false;
   close_inbound();
+  source_dialler_.let_go(link);
   inbound_.emplace(context_, rounds_, followers_, link);
   return true;
 }
@@ -209,6 +211,7 @@ void Primary::close_inbound() {
 }
 
 void Primary::link_closed(LinkId link, Instant now) {
+  source_dialler_.let_go(link);
   if (inbound_ && inbound_->link() == link) {
     if (inbound_->started()) last_inbound_ = inbound_->id();
     inbound_.reset();
@@ -295,6 +298,7 @@ void Primary::ask_voters(Instant now) {
 
 Instant Primary::move_slots(Instant now) {
   const View& view = *context_.view;
+  source_dialler_.turn(view.incoming && !inbound_ && view.incoming->id != last_inbound_, now);
   if (!purge_due_ && !inbound_ && !view.outgoing) return kNever;
   const bool may_write = admits(true, now) == Gate::kOpen && !braked_;
   if (purge_due_ && may_write) {
@@ -311,7 +315,7 @@ Instant Primary::move_slots(Instant now) {
   if (inbound_ && !inbound_->turn(takes_slots, now)) close_inbound();
   // A restore must end where it began, and the target would not share a doubt of the slots' role.
   const Withheld* withheld = context_.copy.stream().dataset.withheld();
-  if (view.outgoing && view.outgoing->target && !outbound_ &&
+  if (view.outgoing && view.outgoing->peer && !outbound_ &&
       (!withheld || (withheld->restoring & view.outgoing->slots).empty()) &&
       ((context_.standing.unchecked | context_.standing.ended) & view.outgoing->slots).empty()) {
     outbound_.emplace(context_, rounds_, *view.outgoing, begin_export(view.outgoing->slots), now);
@@ -340,6 +344,11 @@ Instant Primary::doubt_own_disk(Instant now) {
   // take-over would leave them in doubt.
   const bool confirming = copy.stream().commit < copy.end() && waiting_since == kNever;
   if ((stuck || (copy.disk().failing() && !confirming)) && context_.view->in_sync.size() > 1) {
+    // An heir whose log fails too could not open its tenure, and would serve no reads either.
+    if (copy.disk().failing() && !followers_.one_has_synced(copy.end())) {
+      followers_.request_sync();
+      return kNever;
+    }
     QUORATE_PROBE("own_disk_doubted");
     context_.host.report(Abdicate{tenure_});
     abdicate_at_ = now + context_.timing().abdicate_again;
@@ -392,6 +401,7 @@ void Primary::stop() {
     if (const std::shared_ptr<feed::Sender> sender = weak.lock()) sender->stop();
   }
   close_inbound();
+  source_dialler_.close_link();
   if (outbound_) outbound_->close_link();
 }
 

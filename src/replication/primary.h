@@ -6,6 +6,7 @@
 #include "replication/gate.h"
 #include "replication/inbound_move.h"
 #include "replication/outbound_move.h"
+#include "replication/source_dialler.h"
 
 namespace quorate::replication {
 
@@ -102,6 +103,7 @@ class Primary {
   Instant followed_until_{};
   std::optional<OutboundMove> outbound_;
   std::optional<InboundMove> inbound_;
+  SourceDialler source_dialler_{context_};
   MoveId last_inbound_;  // A transfer's cargo is taken once.
 };
 

@@ -246,6 +246,17 @@ def test_a_restore_and_a_growth_count_on_no_disk_that_they_could_not_measure(mak
         assert "cannot tell whether the data fits" in result.stderr and silent.address in result.stderr
 
 
+def test_a_script_that_begins_with_a_harmless_write_adds_nothing_to_full_disks(on_small_disks):
+    cluster = on_small_disks("32m", replicas=0)
+    node = cluster.primary()
+    assert node.call("RPUSH", "{q}", "a", "b") == 2 and node.call("EXPIRE", "{q}", 9000) == 1
+    leave_free(node, 4 << 20)
+    wait_until(lambda: "disks are full" in str(node.call("SET", "probe", 1)), "the refusal")
+    renew = "redis.call('EXPIRE', KEYS[1], 9000) return redis.call(unpack(ARGV))"
+    assert "OOM" in str(node.call("EVAL", renew, 1, "{q}", "RPUSH", "{q}", VALUE))
+    assert node.call("EVAL", renew, 1, "{q}", "RPOP", "{q}") == "b"
+
+
 def test_a_node_measures_its_disk_for_each_plan(on_small_disks):
     node = on_small_disks("32m", replicas=0).nodes[0]
     filler = node.disk / "another-programs-file"

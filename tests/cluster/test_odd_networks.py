@@ -83,3 +83,13 @@ def test_joiners_that_get_only_small_packets_are_replaced(make_cluster):
     doomed.kill()
     wait_until(lambda: set(cluster.copies()) == {primary, *healthy}, "the healthy spares", timeout=40)
     assert cluster.call("SET", "key", "z") == "OK"
+
+
+def test_slots_move_to_a_single_copy_that_their_source_cannot_dial(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0)
+    key = cluster.key(2)
+    assert cluster.call("SET", key, "kept") == "OK"
+    for shard in 0, 1:
+        drop_packets(f"tcp dport {cluster.primary(shard).port + 10000} tcp flags == syn")
+    cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+    assert cluster.shard_of(key) != 2 and cluster.call("GET", key) == "kept"

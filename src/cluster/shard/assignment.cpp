@@ -295,7 +295,11 @@ void Assignment::order_view(const Record& record) {
     view.splice = {source->copy, source->address};
   if (is_eligible_if_cut(map_, record, map_.self())) view.cut_at = record.shown;
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
-  if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
+  if (const auto& move = record.incoming) {
+    const Record* source = view.fourth_level ? map_.record(move->peer) : nullptr;
+    const NodeEntry* peer = source && !source->retired() ? map_.node(source->primary().node) : nullptr;
+    view.incoming = {move->id, move->slots, peer ? std::optional(peer->address) : std::nullopt};
+  }
   if (const auto& move = record.outgoing; move && !move->dropped && move->id != withdrawn_) {
     const Record* target = map_.record(move->peer);
     const NodeEntry* peer = target && target->incoming && target->incoming->id == move->id

@@ -1,15 +1,16 @@
-"""Shards have one copy, and new connections to one's link port are dropped. A resharding into it must end.
+"""Shards have one copy, and new connections to the link ports of a move's source and target are dropped. The resharding must end.
 
 With --control nothing is dropped. It needs nft.
 """
 
 import subprocess
 
-from kit import CONTROL, children, cluster, end, owner, until
+from kit import CONTROL, children, cluster, end, shards, until
 
 with cluster(replicas=0) as (root, nodes), children() as spawn:
     if not CONTROL:
-        rule = f"tcp dport {owner(nodes, '{b}')[0]['port'] + 10000} tcp flags == syn drop"
+        first, _, last = (ports[0] + 10000 for _, ports in sorted(shards().items()))
+        rule = f"tcp dport {{ {first}, {last} }} tcp flags == syn drop"
         text = f"table inet cut {{ chain in {{ type filter hook input priority 0; {rule}; }}\n}}"
         subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
     reshard = spawn(["quorate", "reshard", "127.0.0.1:9000", "--shards", "2", "--yes"])
