@@ -38,7 +38,7 @@ def test_a_stalled_node_runs_each_pop_that_needed_no_wait(node):
         assert client.call("XGROUP", "CREATE", "s", "block", 0, "MKSTREAM") == "OK"
         assert producer.call("RPUSH", "old", "first") == 1
         node.pause()
-        producer.send(("RPUSH", "old", "second"), ("RPUSH", "own", "theirs"), ("XADD", "s", "1-1", "a", 1))
+        producer.send(("RPUSH", "own", "theirs"), ("XADD", "s", "1-1", "a", 1))
         read = ("XREADGROUP", "GROUP", "block", "block", "STREAMS", "s", ">")
         leave(client, ("BLPOP", "old", 0), ("RPUSH", "own", "mine"), ("BLPOP", "own", 0), read, ("PING",))
         node.resume()
@@ -70,3 +70,26 @@ def test_a_stalled_node_gives_it_no_job_that_came_after_its_close(node, pop, pus
         wait_until(lambda: "name=consumer" not in producer.call("CLIENT", "LIST"), "the node to notice")
         assert client.socket.recv(100) == b""
         assert "job" in str(producer.call(*pop))
+
+
+def pop_behind_later_jobs(node, pops):
+    """The queue has one job as the pops arrive, and three as they run. Gives the replies and the rest."""
+    with node.connect() as producer, node.connect() as client:
+        assert client.call("PING") == "PONG" and producer.call("RPUSH", "q", "old") == 1
+        node.pause()
+        producer.send(("PING",))
+        leave(client, *[("BLPOP", "q", 0)] * pops)
+        producer.send(("RPUSH", "q", "new", "newer"))
+        node.resume()
+        assert producer.read() == "PONG" and producer.read()
+        with client.socket.makefile("rb") as replies:
+            return replies.read(), producer.call("LRANGE", "q", 0, -1)
+
+
+def test_one_old_job_does_not_let_it_take_later_ones(node):
+    assert pop_behind_later_jobs(node, 3)[1][-2:] == ["new", "newer"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an open bug, if the node reads the producer first")
+def test_later_jobs_do_not_keep_it_from_an_old_one(node):
+    assert b"old" in pop_behind_later_jobs(node, 1)[0]

@@ -240,7 +240,6 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   executing_ = &client;
   executed_request_ = &request;
   const bool may_repeat = repeats_.note(client, request, now_);
-  const std::size_t keys_before = supplies_.keys_beside(request);
   commands::Outcome outcome = executor_.execute(client, request, out);
   if (executor_.has_messages()) [[unlikely]]
     outcome.entries = executor_.route_messages(outcome.entries, mark, out);
@@ -255,7 +254,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   }
   if (outcome.wrote) {
     first_write_.wrote(barrier);
-    supplies_.note_write(client, request, keys_before);
+    supplies_.note_write(client, request);
   }
   // B5: a write that finds its work done, or gets a stored reply, relies on an earlier one.
   if (outcome.wrote || need.repeats || (offer.writes() && !out.view().substr(mark).starts_with('-'))) {

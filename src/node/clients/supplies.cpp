@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "commands/arguments.h"
-#include "commands/parts.h"
 #include "os/clock.h"
 #include "os/peer_end.h"
 #include "os/tcp_info.h"
@@ -27,22 +26,17 @@ bool may_wait(const commands::Prepared& request) {
 
 }  // namespace
 
-std::size_t Supplies::keys_in(Slot slot) const { return executor_.parts().db.count(slot); }
-
-// A list or sorted set has elements for as long as it exists. A stream may exist with nothing to give.
-void Supplies::note_keys(const Connection& client, const commands::Prepared& request,
-                         std::size_t keys_before) {
-  const commands::Command& command = *request.command;
+void Supplies::note_keys(const Connection& client, const commands::Command& command) {
   const replication::Footprint keys = executor_.written_keys();
   if (!keys) return note_any(os::now());
-  const bool adds = command.has(commands::kGrows | commands::kRunsOthers);
-  const bool may_be_first = keys->size() > 1 || !request.slot || command.has(commands::kRunsOthers) ||
-                            keys_in(*request.slot) > keys_before || (command.group == Group::kStream && adds);
+  const bool adds = command.has(commands::kGrows | commands::kRunsOthers) ||
+                    (keys->size() > 1 && command.group == Group::kGeneric);  // As RENAME does.
   // The node may have stalled since the dispatcher read its clock.
-  const Instant at = may_be_first ? os::now() : Instant();
+  const Instant at = adds ? os::now() : Instant();
   for (const std::uint64_t key : *keys) {
     Supply& supply = supplies_[key % kPlaces];
-    supply = {std::max(supply.at, at), key, client.id};
+    if (adds) supply = {client.id, at, supply.supplier == client.id ? supply.by_others_at : supply.at};
+    supply.untouched_key = adds && keys->size() == 1 ? key : 0;
   }
 }
 
@@ -56,11 +50,11 @@ bool Supplies::may_pop_for_nobody(const Connection& client, const commands::Prep
   const Duration age = os::time_since_input(client.fd());
   const Instant arrived_by = os::now() - age + kLongestKernelTick;
   const replication::Footprint keys = executor_.keys_to_read(request);
-  // What the client's own earlier requests have left there is meant for it.
   return !keys || std::ranges::any_of(*keys, [&](std::uint64_t key) {
     const Supply& supply = supplies_[key % kPlaces];
-    return std::max(supply.at, any_at_) > arrived_by &&
-           (supply.last_key != key || supply.last_writer != client.id);
+    const bool is_own = supply.supplier == client.id;
+    if (is_own && supply.untouched_key == key) return false;  // It takes as much as it has just added.
+    return std::max(is_own ? supply.by_others_at : supply.at, any_at_) > arrived_by;
   });
 }
 

@@ -1,8 +1,9 @@
-// When each key last came to have something for a blocking pop.
+// When each key was last given something for a blocking pop.
 //
 // TCP does not tell a client that has left from one that has only closed its sending side. The first must not
 // be given an element that came after its close, and the second is owed every reply that needs no wait. One
-// rule serves both: such a pop runs unless it would have had to wait when it reached this machine.
+// rule serves both: such a pop runs unless another client has added to its keys since it reached this
+// machine.
 #pragma once
 
 #include <cstdint>
@@ -17,12 +18,8 @@ class Supplies {
  public:
   explicit Supplies(commands::Executor& executor) : executor_(executor) {}
 
-  // Call it before a request runs, and give the result to note_write() if the request has written.
-  std::size_t keys_beside(const commands::Prepared& request) const {
-    return may_supply(request) && request.slot ? keys_in(*request.slot) : 0;
-  }
-  void note_write(const Connection& client, const commands::Prepared& request, std::size_t keys_before) {
-    if (may_supply(request)) note_keys(client, request, keys_before);
+  void note_write(const Connection& client, const commands::Prepared& request) {
+    if (may_supply(request)) note_keys(client, *request.command);
   }
   // Keys may have come from another node.
   void note_any(Instant now) { any_at_ = now; }
@@ -34,16 +31,18 @@ class Supplies {
   static constexpr std::size_t kPlaces = 8192;
 
   struct Supply {
+    std::uint64_t supplier = 0;  // The client that added last,
     Instant at;
-    std::uint64_t last_key = 0;  // The hash of the last that was written, and by which client.
-    std::uint64_t last_writer = 0;
+    Instant by_others_at;             // and when any other did.
+    std::uint64_t untouched_key = 0;  // The hash of the key that it added to, until the next write.
   };
 
   static bool may_supply(const commands::Prepared& request) {
-    return request.command != nullptr && request.command->group != commands::Group::kString;
+    using enum commands::Group;
+    const commands::Group group = request.command != nullptr ? request.command->group : kString;
+    return group != kString && group != kHash && group != kSet;
   }
-  std::size_t keys_in(Slot slot) const;
-  void note_keys(const Connection& client, const commands::Prepared& request, std::size_t keys_before);
+  void note_keys(const Connection& client, const commands::Command& command);
 
   commands::Executor& executor_;
   std::vector<Supply> supplies_{kPlaces};
