@@ -9,3 +9,5 @@ This was a known issue, which a test had met on a slow machine. A model tester f
 **What stays open.** The gateway cannot know the count of a primary that it cannot reach. It could only hold the reply of a confirmed message for as long as that lasts, which that test forbids, or give an error, after which the client would publish the message twice.
 
 **Tests.** `test_a_publish_counts_the_subscribers_of_a_slow_hub` fails on 0.3.0, and the test of a take-over has its plain channel again.
+
+**An attempt.** In [a prototype](prototypes/common-lane.patch), the gateway asks until a hub knows the count, and gives an error after 15 s. The count was then right, and the test above still passed, since the hub moves away from a silent primary. [That move](bug-publish-fails-while-one-shard-is-down.md) is not sound yet.
