@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import Error, wait_until
 from moments import Following, next_moment, restore
+from pairs import attach, confirm, stale
 
 HOUR = 3600
 HOLD = 1800
@@ -587,10 +588,27 @@ def test_no_write_is_dated_by_an_unchecked_clock(with_clocks, make_cluster, fold
     assert end <= next_moment()
     target = make_cluster(shards=1, replicas=0)
     for moment in before, after:
-        assert restore(target, following.folder, moment, check=False).returncode == 1
+        refused = restore(target, following.folder, moment, check=False)
+        assert refused.returncode == 1 and "does not cover" in refused.stderr
     assert target.call("DBSIZE") == 0
     restore(target, following.folder, end)
     assert target.call("GET", "{a}plain") == "undated"
+
+
+def test_a_standby_gets_undated_writes_once_the_time_is_known(with_clocks, make_cluster):
+    cluster, _, last, absent, _ = leave_one_host(with_clocks)
+    standby = make_cluster(shards=1, replicas=0)
+    attach(standby, cluster)
+    confirm(cluster, "SET", "{a}plain", "early")
+    cluster.kill(last)
+    reboot(last)
+    cluster.start(last)
+    assert cluster.call("GET", "{a}plain") == "early"
+    with cluster.primary(cluster.shard_of("{a}")).connect() as client:
+        wait_until(lambda: client.call("SET", "{a}plain", "undated") == "OK", "a write")
+        assert client.call("WAITSTANDBY", 500) == 0
+    cluster.start(absent)
+    wait_until(lambda: stale(standby.primary(), "GET", "{a}plain") == "undated", "the standby's new copy")
 
 
 def test_new_hosts_outvote_the_clock_of_a_recovery(with_clocks):

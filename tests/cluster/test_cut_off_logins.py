@@ -84,6 +84,10 @@ def test_a_second_reload_brings_back_a_node_that_missed_a_rotation(make_cluster,
     with missed.connect() as client:
         wrong = operator_proof("neither of the two secrets", client.call("QUORATE", "PROVE")[0])
         assert client.call("QUORATE", "PROVE", wrong).code == "ERR"
+        write(secret, "x")  # As while the file is being written.
+        short = operator_proof("x", client.call("QUORATE", "PROVE")[0])
+        assert client.call("QUORATE", "PROVE", short).code == "ERR"
+    write(secret, SECRET.upper())
     assert "3 nodes have read" in cluster.run("reload", primary.address).stdout
     cluster.wait_healthy()
 

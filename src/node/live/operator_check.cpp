@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "net/operator_proof.h"
+#include "node/settings/load.h"
 #include "os/entropy.h"
 #include "os/log.h"
 
@@ -47,8 +48,8 @@ bool OperatorCheck::accept(commands::Session& session, std::string_view proof,
     const std::string right = net::operator_proof(key, challenge_text(challenge));
     return proof.size() == right.size() && CRYPTO_memcmp(proof.data(), right.data(), right.size()) == 0;
   };
-  const bool proven =
-      challenge != 0 && (proves(settings_.cluster_secret) || proves(key_) || proves(filed_secret));
+  const bool proven = challenge != 0 && (proves(settings_.cluster_secret) || proves(key_) ||
+                                         (filed_secret.size() >= kShortestSecret && proves(filed_secret)));
   session.proven_operator |= proven;
   return proven;
 }

@@ -88,7 +88,8 @@ class PlannedPromotion {
       }
       if (is_ready || os::now() <= deadline) continue;
       throw client::Error(own_.unchecked.empty()
-                              ? "this cluster has not caught up; see quorate standby"
+                              ? "this cluster has not caught up; see quorate standby, and quorate status at "
+                                "the source, which sends nothing while its clock cannot be checked"
                               : "this cluster's nodes get no answer from it; see quorate standby");
     }
   }
