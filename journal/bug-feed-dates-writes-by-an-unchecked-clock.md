@@ -11,3 +11,5 @@
 **Test.** `test_no_write_is_dated_by_an_unchecked_clock` replaces the first fix's test, which demanded that the shard take no write. The new test restores the backup instead.
 
 **Cost.** A standby of a last host that has rebooted gets nothing until another host starts or `quorate trust-clock` runs. The standby then copies every shard that took a write.
+
+**What failed on the way.** A model tester found that a copy of 0.3.0 fed undated writes with an earlier time. Below level 4, no node now leads under disputed clocks, as in 0.3.0 (`test_no_write_is_undated_while_an_earlier_release_may_feed_it`).

@@ -17,6 +17,7 @@ import pytest
 from harness import QUORATE, quorate, wait_until
 from harness.network import cut, in_group, private_network
 from message_traffic import MessageTraffic
+from test_clocks import Clocks
 
 EARLIER = os.environ.get("QUORATE_EARLIER")
 OLD, NEW = (EARLIER, QUORATE) if EARLIER else (QUORATE, QUORATE + "_next")
@@ -324,3 +325,28 @@ def test_recover_goes_back_to_a_half_upgraded_side_or_says_to_upgrade(make_clust
         wait_until(
             lambda: re.search("The roll is recovered|upgrade this side", recover(others[0], [survivor]))
         )
+
+
+if EARLIER and EARLIER.endswith("0.3.0"):
+
+    def test_no_write_is_undated_while_an_earlier_release_may_feed_it(make_cluster, folder):
+        cluster = make_cluster(shards=1, spares=1, start=False, hold_time="10ms")
+        for node, rack in zip(cluster.nodes, "abcd", strict=True):
+            node.rack, node.program = rack, OLD
+        clocks = Clocks(cluster, folder)
+        cluster.start()
+        cluster.create(1, 2)
+        copies = cluster.copies()
+        assert cluster.call("SET", "plain", "kept") == "OK"
+        wait_until(lambda: all((node.dir / "time").exists() for node in copies), "the clocks to agree")
+        cluster.kill()
+        for node, seconds in zip(copies, (60, 120, 120), strict=True):
+            node.program = NEW
+            clocks.set(node.rack, seconds)
+        cluster.start(copies)
+        wait_until(lambda: all("refuses deadlines" in node.log() for node in copies), "a dispute")
+        time.sleep(8)  # A shard that would go on has time to do so.
+        assert "OK" not in [node.call("SET", "plain", "undated") for node in copies]
+        for node in copies:
+            clocks.set(node.rack, 0)
+        assert cluster.call("GET", "plain") == "kept"
