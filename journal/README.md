@@ -346,6 +346,55 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A full copy over unlike data nearly doubled a replica's memory](bug-full-copy-doubles-memory.md)
 - [A name's answer was trusted at any age](bug-stale-names.md)
 - [Brief stalls hid a sick machine](bug-brief-stalls-hide-a-sick-machine.md)
+- [A backup took a minute to fail during a migration](bug-backup-is-slow-to-fail-during-a-migration.md)
+- [The chart's guard believed a pod that was cut off](bug-chart-guard-believes-an-isolated-pod.md)
+- [A rollback that the guard had stopped blocked later upgrades](bug-chart-refused-rollback-blocks-upgrades.md)
+- [A drill took `OOM` for lost writes](bug-drill-takes-oom-for-lost-writes.md)
+- [A feed dated writes by a clock that nothing had checked](bug-feed-dates-writes-by-an-unchecked-clock.md)
+- [A delayed request could lift a fence if the user lacked `CLIENT`](bug-fence-is-lifted-without-the-right-to-client.md)
+- [A full disk and a power cut leave a small shard waiting for `recover`](bug-full-disk-and-power-cut-need-a-recovery.md)
+- [A primary handed over to a replica whose disk was full too](bug-full-primary-hands-over-to-a-full-replica.md)
+- [A gateway forgot its scripts at a flush that was denied](bug-gateway-forgets-scripts-at-a-denied-flush.md)
+- [A gateway guessed where a script was](bug-gateway-guesses-where-a-script-is.md)
+- [A gateway ignored bans on the commands that it answers itself](bug-gateway-ignores-bans-on-its-own-commands.md)
+- [A gateway's INFO miscounted keys while slots moved](bug-gateway-info-miscounts-moving-keys.md)
+- [A gateway took 10 s to refuse a key that a migration held](bug-gateway-is-slow-to-refuse-a-held-key.md)
+- [Through a gateway, a script found another shard's slot empty](bug-gateway-script-finds-a-slot-empty.md)
+- [A gateway's slow log left out its own stall](bug-gateway-slow-log-omits-its-own-stall.md)
+- [`KEYS` repeated a shard that the node had only followed](bug-keys-repeats-a-shard-that-was-only-followed.md)
+- [Lua refused `[[` within a long string or comment](bug-lua-two-brackets-in-a-long-string.md)
+- [A request's limits added up to more than the room](bug-memory-a-requests-limits-add-up-past-the-room.md)
+- [A full node never loaded again in the same container](bug-memory-full-node-never-loads-again.md)
+- [A load that had paused for memory outlasted its shard's data](bug-memory-paused-load-outlasts-its-data.md)
+- [An undone request made a move or backup copy a large key whole](bug-memory-undone-request-doubles-a-large-key.md)
+- [A migration never got ready with a TLS cluster that uses host names](bug-migration-dials-addresses-of-a-cluster-with-host-names.md)
+- [A migration hung or crashed at a server that did not answer](bug-migration-recurses-at-a-silent-server.md)
+- [A migration's lost write hides a stray one](bug-migrations-lost-write-hides-a-stray-one.md)
+- [No alert fired while no node reached another](bug-no-alert-while-no-node-reaches-another.md)
+- [A node cut a half-closed batch at a pop that needed no wait](bug-node-cuts-a-half-closed-batch.md)
+- [Old shedding raised its alert again after a missed scrape](bug-old-shedding-alerts-again.md)
+- [`ONCE` used up its token on a malformed command](bug-once-keeps-a-malformed-command.md)
+- [`quorate user` spread one node's temporary rules](bug-one-nodes-rules-spread.md)
+- [One pass over a huge value or a whole shard stalled that shard](bug-one-pass-stalls-a-shard.md)
+- [A plan passed over the disk of a replica that answered late](bug-plan-passes-over-a-late-replica.md)
+- [redis-py's deliberate repeat of a change of functions succeeded](bug-redis-py-repeats-a-change-of-functions.md)
+- [`quorate reload` could not reach a node that had missed a rotation](bug-reload-cannot-reach-a-node-that-missed-a-rotation.md)
+- [Slots went on moving to a shard that had lost a copy](bug-reshard-goes-on-onto-a-single-copy.md)
+- [Two replicas outbid each other for ever beside very slow disks](bug-rivals-outbid-each-other-beside-slow-disks.md)
+- [A scan by an old map missed a shard at an emptied node](bug-scan-at-an-emptied-node.md)
+- [Scripts filled disks that already counted as full](bug-scripts-fill-full-disks.md)
+- [A standby counted all due fields at each read](bug-standby-counts-due-fields-at-each-read.md)
+- [A force was refused though the source took no writes](bug-standby-force-is-refused-though-the-source-takes-no-writes.md)
+- [A former standby kept a restarted source waiting](bug-standby-former-standby-keeps-a-source-waiting.md)
+- [A former standby followed a source that did not watch it](bug-standby-interrupted-return-to-an-earlier-standby.md)
+- [A paused `quorate standby` took a newer pair's logins](bug-standby-late-pairing-takes-a-newer-pairs-logins.md)
+- [An old source on 0.3.0 never stopped after an unpair](bug-standby-old-source-on-0.3.0-never-stops.md)
+- [A partial force left a source writing that the tool could reach](bug-standby-partial-force-leaves-the-source-writing.md)
+- [A resharding of a half-upgraded standby kept a replaced function](bug-standby-resharding-in-an-upgrade-keeps-a-function.md)
+- [Two sources for one standby left a source that never stopped](bug-standby-two-sources-at-once.md)
+- [A spare certificate that expired hid a failed renewal](bug-tls-spare-certificate-expires-later.md)
+- [Two tools failed late at a cluster of 0.2.0](bug-tools-fail-late-at-a-cluster-of-0.2.0.md)
+- [One wrong clock misdated its writes by 100 ms](bug-wrong-clock-misdates-writes.md)
 
 ## Prototypes
 
@@ -369,6 +418,11 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
 - [held-bulletins](prototypes/held-bulletins.patch)
 - [round-cost-switches](prototypes/round-cost-switches.patch)
+- [common-lane](prototypes/common-lane.patch)
+- [gateway-pops-watches-and-narrow-paths](prototypes/gateway-pops-watches-and-narrow-paths.patch)
+- [judge-of-spare-feeds](prototypes/judge-of-spare-feeds.patch)
+- [stalled-threads](prototypes/stalled-threads.patch)
+- [stand-in-lanes](prototypes/stand-in-lanes.pml)
 - [An ACL file that Valkey had saved was refused](bug-acl-file-of-valkey.md)
 - [A shard that was added while the backup was away did not keep its log](bug-added-shard-is-not-followed.md)
 - [The restore that `recover` advised restored nothing](bug-advised-restore-restores-nothing.md)
