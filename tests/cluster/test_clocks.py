@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import Error, wait_until
+from harness.node import remove_rings
 from moments import Following, next_moment, restore
 from pairs import attach, confirm, stale
 
@@ -649,3 +650,27 @@ def test_a_lone_host_that_forgot_a_node_follows_its_clock_under_a_new_name(with_
         cluster.start(copies)
         check()
         wait_until(lambda: all((node.dir / "time").read_text().split()[1] == "1" for node in copies))
+
+
+def test_the_first_recovery_passes_the_epochs_of_a_restart_with_fast_clocks(with_clocks):
+    cluster, clocks = with_clocks(spares=1, racks="abcd", restart_without_silent="yes")
+    copies = cluster.copies()
+    (spare,) = set(cluster.nodes) - set(copies)
+    assert cluster.call("SET", "k", 1) == "OK"
+    cluster.kill()
+    for node in cluster.nodes:
+        remove_rings(node.dir)
+    for node in copies:
+        clocks.set(node.rack, 48 * HOUR)
+    cluster.start(copies)
+    before = cluster.call("FENCE", "k")[1]
+    assert before > 10**13  # The restart has gone by the clock.
+    cluster.kill(copies)
+    spare.start()
+    command = "recover", spare.address, "--yes", "--all", *cluster.gone()
+
+    def recovered_epoch():
+        cluster.run(*command, check=False)
+        return not isinstance(fence := spare.call("FENCE", "k"), Error) and fence[1]
+
+    assert wait_until(recovered_epoch, "the recovery", 90) > before

@@ -36,7 +36,7 @@ def leave(client, *batch):
 def test_a_stalled_node_runs_each_pop_that_needed_no_wait(node):
     with node.connect() as producer, node.connect() as client:
         assert client.call("XGROUP", "CREATE", "s", "block", 0, "MKSTREAM") == "OK"
-        assert producer.call("RPUSH", "old", "first") == 1
+        assert producer.pipeline([("RPUSH", "old", "first"), ("XADD", "s", "1-0", "a", 0)]) == [1, "1-0"]
         node.pause()
         producer.send(("RPUSH", "own", "theirs"), ("XADD", "s", "1-1", "a", 1))
         read = ("XREADGROUP", "GROUP", "block", "block", "STREAMS", "s", ">")
@@ -44,6 +44,20 @@ def test_a_stalled_node_runs_each_pop_that_needed_no_wait(node):
         node.resume()
         replies = [client.read() for _ in range(5)]
         assert replies[0] == ["old", "first"] and replies[2][0] == "own" and replies[4] == "PONG"
+        assert replies[3][0][1][0] == ["1-0", ["a", "0"]]
+
+
+def test_a_running_node_answers_every_batch_that_pops_what_it_has_pushed(node):
+    for _ in range(100):
+        with node.connect() as client:
+            client.socket.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_CORK, 1
+            )  # The close comes with the batch.
+            client.send(
+                ("RPUSH", "{q}", "job"), ("BLMOVE", "{q}", "{q}2", "LEFT", "LEFT", 1), ("SET", "done", 1)
+            )
+            client.socket.shutdown(socket.SHUT_WR)
+            assert [client.read() for _ in range(3)] == [1, "job", "OK"]
 
 
 @pytest.mark.parametrize(

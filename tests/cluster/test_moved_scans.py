@@ -112,7 +112,10 @@ def test_a_node_that_only_followed_a_shard_does_not_list_it_once_it_leads_anothe
     restart_and_move(cluster, mover, cluster.replicas(1)[0])
     assert mover.call("CLUSTER", "FAILOVER") == "OK"
     cluster.wait_for_heir(1, primary)
-    assert sorted(list_keys(cluster.primary(0)) + list_keys(mover)) == sorted(KEYS)
+    own = list_keys(mover)
+    assert sorted(list_keys(cluster.primary(0)) + own) == sorted(KEYS)
+    cluster.kill(cluster.copies(0))
+    assert sorted(list_keys(mover)) == sorted(own)
 
 
 def test_a_scan_goes_on_at_a_copy_that_once_held_another_shard(make_cluster):
