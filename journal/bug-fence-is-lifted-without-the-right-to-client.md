@@ -6,7 +6,7 @@
 
 **Cause.** Only `CLIENT KILL` can stop such a request, and the rights that 0.3.0 named lack it. The earlier run could not name its connection either.
 
-**Fix.** A mark stays in the server's title for as long as such a request may exist. A run that finds a mark or a fence does not cut over without those rights. Connections take their name with `HELLO`, which needs no right.
+**Fix.** A mark stays in the server's title for as long as such a request may exist. A run that finds a mark or a fence does not cut over without those rights. Connections take their name with `HELLO`, which needs no right. At first the tool said `Ready` with `CLIENT LIST` alone, as a model tester found, and it now tries both rights.
 
 **Test.** `test_a_source_that_was_fenced_before_needs_the_right_to_cut_that_run_off`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_force_that_leaves_slots_out_stops_just_the_others_at_the_source`.
 
-**Cost.** A source on 0.3.0 stops all of its slots, as it did with the tool of that release.
+**Cost.** A shard on 0.3.0 stops all of its slots. A model tester saw that stop a whole source, so the step now goes only to shards that have a promoted slot (`test_a_partial_force_leaves_an_old_sources_other_shards_alone`). Sparing a shard that has both kinds would leave two writers.

@@ -174,7 +174,7 @@ bool Scan::add_keys_of(ScanCursor& cursor, Slot last) {
       if (cursor.position == 0) ++cursor.slot;
     }
     for (const keyspace::Item* item : found) {
-      const bool expired = item->expired(call_.now_ms);
+      const bool expired = call_.db.is_due(*item);
       expired || (type_ && item->type() != type_) ? void(++seen_) : add(item->key());
       if (expired) call_.db.expire(*item);
     }

@@ -23,7 +23,7 @@ void Keyspace::expire(Handle& handle, std::size_t limit) {
   const Item& item = *handle.item;
   const UnixMillis deadline = item.next_deadline();
   if (deadline == kNoDeadline || deadline >= now_) return;
-  if (hides_due_fields_ && !item.expired(now_) && item.object().has_live_part(now_)) return;
+  if (hides_due_fields_ && !is_due(item)) return;
   cause_ = item.expired(now_) ? Cause::kKeyExpiry : Cause::kFieldExpiry;
   if (item.expired(now_) || hides_due_fields_ ||
       item.object().expire_parts(now_, limit, recorder(handle.key))) {
@@ -35,8 +35,8 @@ void Keyspace::expire(Handle& handle, std::size_t limit) {
 
 void Keyspace::evict(Slot slot, const Item& item) {
   const Slot used = use_slot(slot);
-  cause_ = item.expired(now_) ? Cause::kKeyExpiry : Cause::kEviction;
-  ++(item.expired(now_) ? expired_keys_ : evicted_keys_);
+  cause_ = is_due(item) ? Cause::kKeyExpiry : Cause::kEviction;
+  ++(is_due(item) ? expired_keys_ : evicted_keys_);
   Handle handle = store_.locate(slot, item.key());
   erase(handle);
   cause_ = Cause::kCommand;

@@ -184,14 +184,14 @@ const Item* Keyspace::random_item() {
       if (rank < count(slot)) found = store_.slot(slot).table.pick(random_);
       rank = rank < count(slot) ? SIZE_MAX : rank - count(slot);
     });
-    if (!found->expired(now_)) return found;
+    if (!is_due(*found)) return found;
   }
   found = nullptr;
   std::vector<const Item*> due;
   std::uint64_t cursor = 0;
   do {
-    cursor = scan(cursor,
-                  [&](const Item& item) { item.expired(now_) ? due.push_back(&item) : void(found = &item); });
+    cursor =
+        scan(cursor, [&](const Item& item) { is_due(item) ? due.push_back(&item) : void(found = &item); });
   } while (found == nullptr && cursor != 0);
   if (hides_due_fields_) return found;  // Their deletion would only be rolled back.
   for (const Item* item : due) expire(*item);

@@ -123,7 +123,11 @@ class Keyspace final : public replication::Dataset {
   using Visit = std::function<void(const Item&)>;
   std::uint64_t scan(std::uint64_t cursor, const Visit& visit) const;
   const Item* random_item();
-  // Deletes an item that is past its deadline. No reply may leave one out without this, since the next
+  // Whether it is past its deadline, or has only parts that are hidden.
+  bool is_due(const Item& item) const {
+    return item.expired(now_) || (hides_due_fields_ && item.boxed() && !item.object().has_live_part(now_));
+  }
+  // Deletes an item that is due. No reply may leave one out without this, since the next
   // primary's clock may be behind. Other items stay where they are.
   void expire(const Item& item) { evict(key_slot(item.key()), item); }
   // Deletes every key of the served slots.

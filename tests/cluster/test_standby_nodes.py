@@ -183,3 +183,18 @@ def test_stalereads_counts_behind_a_refused_read_of_its_pipeline(make_cluster):
         with standby.primary().connect() as client:
             refused, *rest = client.pipeline([first, ("STALEREADS",), ("GET", "a")])
         assert refused.code == "STANDBY" and rest == ["OK", "1"]
+
+
+def test_no_listing_shows_a_hash_whose_fields_are_all_due(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    node = standby.primary()
+    confirm(source, "HSET", "some", "lasting", 1)
+    with source.primary().connect(timeout=90) as writer:
+        writes = [("HSETEX", key, "PX", 5000, "FIELDS", 1, "due", 1) for key in ("some", "all")]
+        assert writer.pipeline([*writes, ("WAITSTANDBY", FOREVER)]) == [1, 1, 1]
+    source.kill()
+    wait_until(lambda: stale(node, "EXISTS", "all") == 0, "the deadline")
+    assert stale(node, "KEYS", "*") == stale(node, "SCAN", 0, "COUNT", 100_000)[1] == ["some"]
+    assert {stale(node, "RANDOMKEY") for _ in range(30)} == {"some"}
+    assert stale(node, "DBSIZE") == 2 and int(node.info()["evicted_keys"]) == 0

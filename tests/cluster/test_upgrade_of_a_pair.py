@@ -3,7 +3,7 @@
 import pytest
 from fare_holds import FareHolds
 from harness import wait_until
-from pairs import attach, force
+from pairs import attach, force, leave_one_copy
 from test_standby_functions import fares
 from test_standby_functions import load as load_fare
 from test_upgrade import NEW, OLD, install, levels
@@ -126,3 +126,16 @@ def test_an_old_source_of_the_earlier_release_stops_whatever_its_heir_has_done(m
     node.resume()
     wait_until(lambda: str(node.call("SET", "a", 1)).startswith("STANDBY"), "the old source to stop")
     assert new.call("SET", "a", 2) == "OK"
+
+
+def test_a_partial_force_leaves_an_old_sources_other_shards_alone(make_cluster):
+    source, standby = old_nodes(make_cluster, shards=2), make_cluster(shards=2)
+    attach(standby, source)
+    keys = [standby.key(0), standby.key(1)]
+    for side in (source, standby):
+        side.run("user", side.address, "quorate-standby", "--delete")
+    leave_one_copy(standby)
+    forced = standby.run("promote", standby.address, "--source-gone", "--yes", check=False)
+    assert "The other slots take writes" in forced.stderr
+    assert source.primary(1).call("INCR", keys[1]).code == "STANDBY"
+    assert source.primary(0).call("INCR", keys[0]) == 1

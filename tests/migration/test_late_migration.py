@@ -186,6 +186,7 @@ def test_a_source_that_was_fenced_before_needs_the_right_to_cut_that_run_off(
         later.wait_for("fenced before.*CLIENT KILL")
         assert later.terminate() == 1
         quorate("unfence", peer.address)
+        assert peer.call("ACL", "SETUSER", "default", "+client|list") == "OK"
     assert peer.call("SET", "wallet", 250) == peer.call("ACL", "SETUSER", "default", "+client") == "OK"
     ready(follow, [peer], ours, "--replace").finish()
     quorate("unfence", peer.address)

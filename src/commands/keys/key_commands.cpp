@@ -203,7 +203,7 @@ void keys(Call& call) {
   const keyspace::Keyspace::Visit visit = [&](const Item& item) {
     call.spend();
     if (call[1] != "*" && !glob_match(call[1], item.key())) return;
-    if (item.expired(call.now_ms)) return expired.push_back(&item);
+    if (call.db.is_due(item)) return expired.push_back(&item);
     call.reply.bulk(item.key());
     ++count;
   };

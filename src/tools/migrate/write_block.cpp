@@ -231,7 +231,10 @@ class RedisWriteBlock final : public WriteBlock {
     return false;
   }
   static void require_right_to_cut_off(client::Client& server) {
-    if (server.call({"CLIENT", "LIST", "ID", "1"}).is_error()) throw cannot_cut_off(server);
+    constexpr const char* kNoClientsId = "9223372036854775807";
+    for (const char* const verb : {"LIST", "KILL"}) {
+      if (server.call({"CLIENT", verb, "ID", kNoClientsId}).is_error()) throw cannot_cut_off(server);
+    }
   }
   static client::RefusedError cannot_cut_off(const client::Client& server) {
     return client::RefusedError(fmt::format(

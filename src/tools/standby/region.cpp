@@ -95,9 +95,9 @@ client::SlotMap Region::fetch_map(const Address& node) const {
   return client::SlotMap::fetch_owners(client);
 }
 
-Survey Region::ask(const client::Command& command, Duration patience) {
+Survey Region::ask(const client::Command& command, Duration patience, const SlotSet& spared) {
   Survey survey;
-  SlotSet left = asked_;
+  SlotSet left = asked_ - spared;
   std::string trouble = "they have none, or are moving";
   std::mutex mutex;
   const auto ask_one = [&](const Address& address, std::optional<client::Client>& primary) {

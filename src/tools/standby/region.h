@@ -58,7 +58,7 @@ class Region {
   // Each goes on until a primary has answered for every slot that has not been left out.
   Survey survey(Duration patience = kPatience) { return ask({"QUORATE", "STANDBY", "REPORT"}, patience); }
   Survey take(const Step& step, Duration patience = kPatience) {
-    return ask({"QUORATE", "STANDBY", "STEP", encoded(step)}, patience);
+    return ask({"QUORATE", "STANDBY", "STEP", encoded(step)}, patience, step.spared);
   }
 
   // While this is set, slots whose primary gives no answer in time are left out for good, unless all would
@@ -72,7 +72,7 @@ class Region {
   const client::Access& access() const { return access_; }
 
  private:
-  Survey ask(const client::Command& command, Duration patience);
+  Survey ask(const client::Command& command, Duration patience, const SlotSet& spared = {});
   client::SlotMap fetch_map(const Address& node) const;
 
   const client::Access access_;
