@@ -395,6 +395,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A spare certificate that expired hid a failed renewal](bug-tls-spare-certificate-expires-later.md)
 - [Two tools failed late at a cluster of 0.2.0](bug-tools-fail-late-at-a-cluster-of-0.2.0.md)
 - [One wrong clock misdated its writes by 100 ms](bug-wrong-clock-misdates-writes.md)
+- [Through a gateway, a script's `PUBLISH` counts nobody](bug-gateway-publish-counts-nobody-in-a-script.md)
+- [A standby aborts each transaction that watches an expired key](bug-standby-aborts-a-watch-of-an-expired-key.md)
+- [A standby listed a hash whose fields had all expired](bug-standby-lists-a-hash-whose-fields-are-all-due.md)
 
 ## Prototypes
 
