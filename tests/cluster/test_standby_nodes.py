@@ -175,6 +175,35 @@ def test_no_stale_read_passes_over_all_due_fields_each_time(make_cluster):
         assert time.monotonic() < started + 10
 
 
+@pytest.mark.slow
+def test_no_stale_read_counts_the_due_fields_beside_later_ones(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    count = 100_000
+    writes = [
+        (
+            "HSETEX",
+            "seen",
+            "EX",
+            life,
+            "FIELDS",
+            count,
+            *(word for n in range(count) for word in (f"{life}-{n}", 1)),
+        )
+        for life in (3600, 5)
+    ]
+    with source.primary().connect(timeout=90) as writer:
+        assert writer.pipeline([*writes, ("WAITSTANDBY", FOREVER)]) == [1, 1, 1]
+    source.kill()
+    wait_until(lambda: stale(standby.primary(), "HLEN", "seen") == count, "the deadline")
+    with standby.primary().connect(timeout=10) as reader:
+        assert reader.call("STALEREADS")
+        started = time.monotonic()
+        replies = reader.pipeline([("HLEN", "seen"), ("HRANDFIELD", "seen")] * 10_000)
+        assert time.monotonic() < started + 10
+    assert set(replies[::2]) == {count} and all(name.startswith("3600-") for name in replies[1::2])
+
+
 def test_stalereads_counts_behind_a_refused_read_of_its_pipeline(make_cluster):
     source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
     attach(standby, source)
