@@ -10,6 +10,7 @@
 #include <bit>
 #include <deque>
 #include <future>
+#include <system_error>
 #include <utility>
 
 #include "base/check.h"
@@ -58,18 +59,11 @@ class PosixFile final : public File {
   }
 
   void write_sectors(std::uint64_t at, std::span<const std::string_view> parts) override {
-    set_direct(true);
-    std::vector<iovec> vectors;
-    for (const std::string_view part : parts)
-      vectors.push_back({const_cast<char*>(part.data()), part.size()});
-    std::size_t done = transfer([&] {
-      return ::pwritev(fd_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(at));
-    });
-    for (const std::string_view part : parts) {
-      // The cache would write a whole page, with any sectors of it that are synced.
-      if (done < part.size()) put(at + done, part.substr(done), sector_bytes() < kPageBytes);
-      done -= std::min(done, part.size());
-      at += part.size();
+    try {
+      put_sectors(at, parts);
+    } catch (const std::system_error& error) {
+      if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) blank(at, parts);
+      throw;
     }
   }
 
@@ -148,6 +142,32 @@ class PosixFile final : public File {
       bytes.remove_prefix(done);
       at += done;
     }
+  }
+
+  void put_sectors(std::uint64_t at, std::span<const std::string_view> parts) {
+    set_direct(true);
+    std::vector<iovec> vectors;
+    for (const std::string_view part : parts)
+      vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    std::size_t done = transfer([&] {
+      return ::pwritev(fd_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(at));
+    });
+    for (const std::string_view part : parts) {
+      // The cache would write a whole page, with any sectors of it that are synced.
+      if (done < part.size()) put(at + done, part.substr(done), sector_bytes() < kPageBytes);
+      done -= std::min(done, part.size());
+      at += part.size();
+    }
+  }
+
+  // After a power cut, what a full disk took of a write would look like a synced block that was damaged (F4).
+  void blank(std::uint64_t at, std::span<const std::string_view> parts) {
+    std::uint64_t end = at;
+    for (const std::string_view part : parts) end += part.size();
+    end = std::min(end, size());
+    if (end <= at) return;
+    for (; at < end; at += zero_pages().size()) put_sectors(at, {{zero_pages().substr(0, end - at)}});
+    sync();
   }
 
   void fetch(std::uint64_t at, Pages memory) {
