@@ -10,4 +10,4 @@
 
 **Test.** `test_full_disks_behind_a_gateway_break_no_promise`.
 
-**What stays.** In one later run, a gateway's clients got `OOM` 12 ms after a take-over, and 125 ms after the two full disks had been given room. No direct client got one. The refusal may have rested on an old report of room, but it has not been traced. The test counts that one outcome as an expected failure.
+One later run of that test showed [a needless `OOM`](bug-joining-copy-counts-as-a-full-disk.md).

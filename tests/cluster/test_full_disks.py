@@ -5,6 +5,8 @@ import random
 import shutil
 import subprocess
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -136,6 +138,49 @@ def test_spares_replace_replicas_whose_disks_are_full(on_small_disks):
 
     wait_until(replaced, "both to be left out")
     assert write(cluster, range(5)) is None
+
+
+def test_a_full_copy_that_joins_brings_no_oom_while_the_primary_has_room(on_small_disks):
+    cluster = on_small_disks("256m")
+    primary, staying, joining = cluster.copies()
+    for node in staying, joining:
+        leave_free(node, 24 << 20)
+    replies, done = set(), threading.Event()
+
+    def keep_writing():
+        with primary.connect() as connection:
+            while not done.is_set():
+                replies.add(str(connection.call("SET", "key", 1)))
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(keep_writing) for _ in range(4)]
+        try:
+            for _ in range(5):
+                joining.kill()
+                wait_until(lambda: joining not in cluster.copies(), "the copy to be dropped")
+                joining.start()
+                wait_until(lambda: joining in cluster.copies(), "the copy to join")
+        finally:
+            done.set()
+        for writer in writers:
+            writer.result()
+    assert "OK" in replies and not [reply for reply in replies if "OOM" in reply]
+
+
+def test_an_only_copy_serves_after_a_full_disk_and_a_power_cut(on_small_disks):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as rings:
+        cluster = on_small_disks("64m", replicas=0, ring_folder=rings)
+        node = cluster.primary()
+        assert cluster.call("SET", "key", "kept") == "OK"
+        fill(node)
+        assert any(node.call("SET", n, "x" * 300_000) != "OK" for n in range(10))
+        node.kill()
+        for ring in Path(rings).iterdir():
+            ring.unlink()
+        (node.disk / "filler").unlink()
+        node.start()
+        wait_until(lambda: node.call("GET", "key") == "kept", "the shard to serve", timeout=30)
+        node.kill()
 
 
 def long_names(count, size):

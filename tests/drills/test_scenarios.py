@@ -134,12 +134,6 @@ def test_full_disks_behind_a_gateway_break_no_promise(tmp_path):
     faults = ["--fault", "full-disk", "--overlap", 3, "--duration", 20, "--seed", 2]
     result = drill("random", "--gateway", *faults, "--dir", tmp_path, *LOAD)
     print(result.stdout, result.stderr)
-    brief = re.findall(r"BROKEN \(gateway\): a request failed.*\n.* refused .*OOM command", result.stdout)
-    if brief and len(brief) == result.stdout.count("BROKEN ("):
-        assert set(re.findall("VIOLATION: (.*)", result.stdout)) == {
-            "a request failed although its shard was serving"
-        }
-        pytest.xfail("an open bug: just after a take-over, only a gateway's clients got OOM")
     assert result.returncode == 0
 
 
