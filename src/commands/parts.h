@@ -16,6 +16,7 @@
 #include "commands/once.h"
 #include "commands/publisher_order.h"
 #include "commands/scripts/function_change.h"
+#include "commands/scripts/scripts_in_use.h"
 #include "commands/shard_backlog.h"
 #include "commands/table.h"
 #include "commands/tracker.h"
@@ -180,6 +181,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
   HotKeys hot_keys{table, options.seed};
   std::unique_ptr<lua::Engine> lua;  // Null until a script needs it.
   std::uint64_t script_eviction_cursor = 0;
+  ScriptsInUse scripts_in_use;
   FunctionChange last_function_change;
   std::array<std::pair<std::uint64_t, std::uint64_t>, 4096> sketch_counts{};  // PFCOUNT's, each with a hash.
 };

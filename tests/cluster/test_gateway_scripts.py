@@ -376,6 +376,31 @@ def test_a_shard_is_asked_about_a_script_only_until_it_has_it(make_cluster):
     assert int(asked.split(",")[0].removeprefix("calls=")) < 10
 
 
+def test_a_script_in_use_outlasts_a_flood_of_others(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    first, second = map(cluster.key, range(2))
+    with cluster.add_gateway().connect() as client, cluster.primary(1).connect() as flooder:
+        for calls in 2, 20:
+            script = f"return {calls}"
+            assert client.call("EVAL", script, 1, first) == calls
+            assert client.pipeline([("EVALSHA", sha_of(script), 1, second)] * calls) == [calls] * calls
+        for batch in range(100):
+            flooder.pipeline([("EVAL", f"return {n} -- {batch}", 1, second) for n in range(1000)])
+        assert not any(flooder.call("SCRIPT", "EXISTS", *(sha_of(f"return {n} -- 0") for n in range(1000))))
+        assert [client.call("EVALSHA", sha_of(f"return {n}"), 1, second) for n in (2, 20)] == [2, 20]
+
+
+def test_scripts_that_were_once_in_use_are_evicted_in_the_end(make_cluster):
+    scripts = [f"return {n}" for n in range(12_000)]
+    with make_cluster(shards=1, replicas=0).primary().connect() as client:
+        assert client.call("EVAL", ADD, 1, "k") == 1
+        for batch in range(12):
+            some = scripts[batch * 1000 : (batch + 1) * 1000]
+            client.pipeline([call for each in some for call in [("EVAL", each, 0), ("EVALSHA", sha_of(each), 0)]])
+            assert client.call("EVALSHA", SHA, 1, "k") == batch + 2
+        assert sum(client.call("SCRIPT", "EXISTS", *map(sha_of, scripts))) <= 4096
+
+
 def test_a_flush_that_is_denied_costs_nobody_a_script(make_cluster):
     cluster = make_cluster(shards=2, replicas=0)
     cluster.run("user", cluster.address, "guest", "on nopass")

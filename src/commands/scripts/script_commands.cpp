@@ -40,7 +40,7 @@ std::optional<std::string_view> stored_body(const Call& call, std::string_view s
   return stored && !stored->empty() ? std::optional(stored->substr(1)) : std::nullopt;
 }
 
-// Evicts the next few evaluated scripts that a cursor, going round and round the slot, comes to.
+// Evicts the next few idle scripts of EVAL that a cursor, going round and round the slot, comes to.
 void evict_scripts(Call& call) {
   constexpr int kMaxSteps = 64;
   std::uint64_t& cursor = call.executor.parts().script_eviction_cursor;
@@ -48,7 +48,8 @@ void evict_scripts(Call& call) {
   for (int step = 0; step < kMaxSteps && victims.empty(); ++step) {
     cursor = call.db.scan_slot(kLibrarySlot, cursor, [&](const keyspace::Item& item) {
       if (item.key().starts_with(static_cast<char>(kScript)) && item.type() == keyspace::Type::kString &&
-          keyspace::string_value(item).starts_with(kEvaluatedScript)) {
+          keyspace::string_value(item).starts_with(kEvaluatedScript) &&
+          !call.executor.parts().scripts_in_use.contains(item.key().substr(1))) {
         victims.emplace_back(item.key().substr(1));
       }
     });
@@ -109,6 +110,7 @@ void evalsha(Call& call) {
   const Sha sha(call[1]);
   const auto body = stored_body(call, sha.view());
   if (!body) return call.fail(kNoSuchScript);
+  call.executor.parts().scripts_in_use.note(sha.view());
   run_script(call, sha.view(), *body);
 }
 
@@ -155,6 +157,7 @@ void stored(Call& call) {
   }
   const Sha sha(call[2]);
   const bool is_stored = stored_body(call, sha.view()).has_value();
+  if (is_stored) call.executor.parts().scripts_in_use.note(sha.view());
   call.reply.array(2);
   call.reply.integer(is_stored || has_run_unstored(call, sha.view()) ? 1 : 0);
   call.reply.integer(is_stored && all_open ? 1 : 0);
