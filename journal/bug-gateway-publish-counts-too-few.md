@@ -11,3 +11,6 @@ This was a known issue, which a test had met on a slow machine. A model tester f
 **Tests.** `test_a_publish_counts_the_subscribers_of_a_slow_hub` fails on 0.3.0, and the test of a take-over has its plain channel again.
 
 **An attempt.** In [a prototype](prototypes/common-lane.patch), the gateway asks until a hub knows the count, and gives an error after 15 s. The count was then right, and the test above still passed, since the hub moves away from a silent primary. [That move](bug-publish-fails-while-one-shard-is-down.md) is not sound yet.
+
+**Why the gateway alone cannot fix it.** In `test_publish_does_not_wait_long_for_a_silent_hubs_count`, the silent primary has no subscriber, and three `PUBLISH` commands must succeed. In `tests/known/bugs/gateway_publish_counts_too_few_at_a_slow_hub.py` it has one, and `PUBLISH` must count it, wait or fail. Only the silent primary knows which case holds, so no rule at the gateway passes both.
+A fix must either fail a `PUBLISH` whose message will be delivered, or have `SUBSCRIBE` wait until other shards know of it. A new hub also counts too few until the other nodes have named their subscribers again. The gateway could ask every primary meanwhile, at one request for each shard and message. That has not been tried.

@@ -181,6 +181,42 @@ def test_a_publish_counts_the_subscribers_of_a_slow_hub(make_cluster):
         assert publisher.read() == 1
 
 
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_a_publish_in_a_transaction_counts_the_subscribers_of_all_shards(make_cluster, protocol):
+    gateway, names = make_cluster(replicas=1).add_gateway(), [f"room{n}" for n in range(30)]
+    with gateway.connect() as subscriber, gateway.connect() as by_pattern, gateway.connect() as client:
+
+        def transact(*commands):
+            return client.pipeline([("MULTI",), *commands, ("EXEC",)])[-1]
+
+        client.call("HELLO", protocol)
+        subscriber.pipeline([("SUBSCRIBE", name) for name in names])
+        for name in names:
+            assert transact(("SET", f"k{name}", 1), ("PUBLISH", name, "x")) == ["OK", 1]
+            assert subscriber.read() == ["message", name, "x"]
+        by_pattern.call("PSUBSCRIBE", "room?")
+        messages = [("publish", name, "y") for name in [*names, "empty"] * 2]
+        counts = ([2] * 10 + [1] * 20 + [0]) * 2
+        assert transact(*messages) == counts
+        for key in "abc":
+            assert client.call("WATCH", key) == "OK"
+            assert transact(("INCRBY", key, 7), *messages, ("EVAL", "return {5}", 0)) == [7, *counts, [5]]
+            assert client.call("WATCH", key) == gateway.call("SET", key, 0) == "OK"
+            assert transact(("INCR", key), *messages) is None
+
+
+def test_a_transaction_that_publishes_succeeds_beside_a_silent_hub(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
+    channel = next(name for n in range(99) if key_slot(name := f"room{n}") % 8 >= 4)
+    transaction = [("MULTI",), ("INCR", cluster.key(0)), ("PUBLISH", channel, "x"), ("EXEC",)]
+    with cluster.add_gateway().connect() as client:
+        assert client.pipeline(transaction)[-1] == [1, 0]
+        cluster.primary(1).pause()
+        began = time.monotonic()
+        assert [client.pipeline(transaction)[-1] for _ in range(20)] == [[n, 0] for n in range(2, 22)]
+        assert time.monotonic() < began + 8
+
+
 def test_a_subscriber_to_notifications_counts_once(make_cluster):
     gateway = make_cluster(replicas=0).add_gateway()
     with gateway.connect() as subscriber:

@@ -145,6 +145,15 @@ bool Call::await_map(bool good_enough) {
   return false;
 }
 
+// Each part takes far more memory than its arguments.
+bool Call::await_records(std::size_t count) {
+  constexpr std::size_t kFewParts = 16;
+  if (count <= kFewParts || client.clients.has_room_for_records()) return true;
+  client.wait = Client::Wait::kRecords;
+  put_off = true;
+  return false;
+}
+
 // Leaves the login in client.candidate.
 bool Call::await_verdict(std::string_view user, std::string_view password) {
   if (!client.candidate) {

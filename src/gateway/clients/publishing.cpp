@@ -1,5 +1,5 @@
-// What a command that publishes must wait for, and how its subscribers are counted.
-#include "gateway/clients/call.h"
+// What a command that publishes must wait for.
+#include "gateway/clients/audience.h"
 
 namespace quorate::gateway {
 namespace {
@@ -78,7 +78,6 @@ void spublish(Call& call) {
   if (call.may_publish(Publishes::kYes, Command::Route::kNoRoute)) forward(call);
 }
 
-// Its node counts its own subscribers, and the channel's hub those at the other primaries.
 void publish(Call& call) {
   const std::string_view channel = call[1];
   const Command::Route route = has_hash_tag(channel) ? Command::Route::kByTag : Command::Route::kByHome;
@@ -86,18 +85,10 @@ void publish(Call& call) {
   if (!call.may_publish(Publishes::kYes, route)) return;
   Command& message = call.request();
   message.route = route;
-  const ShardMap& map = call.parts.map;
-  const ShardIndex hub = map.owner(commands::slot_of_hub(commands::lane_of(channel)));
-  if (map.active().size() < 2 || call.shard() == kNoShard || hub == kNoShard ||
-      map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
-    return call.send(message);
-  Command& count = call.aside(hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
-  // From the third level on, the message's own reply may wait for that hub too.
-  if (call.parts.dialler.level >= kThirdProtocolLevel) count.hasty_wait = kLongestQueue;
-  call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
-    parts[0].starts_with(':') && parts[1].starts_with(':')
-        ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))
-        : reply.raw(parts[0]);
+  Command* const count = ask_for_audience(call, channel);
+  if (count == nullptr) return call.send(message);
+  call.send_all(std::array{&message, count}, [](std::span<const std::string> parts, resp::Writer& reply) {
+    write_audience(parts[0], parts[1], reply);
   });
 }
 

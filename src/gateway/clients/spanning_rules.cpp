@@ -9,15 +9,6 @@ namespace {
 
 using PartReplies = std::span<const std::string>;
 
-// Each part takes far more memory than its key.
-bool await_records(Call& call) {
-  constexpr std::size_t kFewKeys = 16;
-  if (call.size() <= kFewKeys || call.client.clients.has_room_for_records()) return true;
-  call.client.wait = Client::Wait::kRecords;
-  call.put_off = true;
-  return false;
-}
-
 // One request for each slot. `part_of_key` gets the request that each key went to.
 std::vector<Command*> split_by_slot(Call& call, std::vector<std::uint32_t>& part_of_key) {
   std::vector<Command*> requests;
@@ -35,7 +26,7 @@ std::vector<Command*> split_by_slot(Call& call, std::vector<std::uint32_t>& part
 
 void mget(Call& call) {
   if (!call.cross_slot) return forward(call);
-  if (!await_records(call)) return;
+  if (!call.await_records(call.size())) return;
   std::vector<std::uint32_t> part_of_key;
   const std::vector<Command*> requests = split_by_slot(call, part_of_key);
   call.send_all(requests, [part_of_key = std::move(part_of_key)](PartReplies parts, resp::Writer& reply) {
@@ -62,7 +53,7 @@ Combine sum(const Call& call) {
 
 void count_keys(Call& call) {
   if (!call.cross_slot) return forward(call);
-  if (!await_records(call)) return;
+  if (!call.await_records(call.size())) return;
   std::vector<std::uint32_t> part_of_key;
   call.send_all(split_by_slot(call, part_of_key), sum(call));
 }

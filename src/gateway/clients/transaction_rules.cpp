@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "base/testing.h"
-#include "gateway/clients/call.h"
+#include "gateway/clients/audience.h"
 
 namespace quorate::gateway {
 namespace {
@@ -94,12 +94,13 @@ void watch(Call& call) {
   });
 }
 
-void send_with_bodies(Call& call, Command& request) {
-  call.send_all(std::array{&request}, [&cache = call.parts.scripts, &client = call.client,
-                                       login = call.client.login,
-                                       hashes = std::move(call.client.transaction->evaluated)](
-                                          std::span<const std::string> parts, resp::Writer& reply) {
-    reply.raw(parts.front());
+void send_transaction(Call& call, std::span<Command* const> requests, TransactionAudience audience) {
+  if (requests.size() == 1 && call.client.transaction->evaluated.empty()) return call.send(*requests.front());
+  call.send_all(requests, [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
+                           hashes = std::move(call.client.transaction->evaluated),
+                           audience = std::move(audience)](std::span<const std::string> parts,
+                                                           resp::Writer& reply) {
+    audience.write(parts, reply);
     if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) || !std::exchange(client.eval_denied, false))
       return;
     for (const std::string& sha : hashes) {
@@ -115,6 +116,9 @@ void exec(Call& call) {
   const Slot slot = client.watches ? client.watches->slot : transaction.slot;
   if ((client.watches || slot == kNoSlot) && !call.await_quiet()) return;
   call.slot = slot;
+  TransactionAudience audience(transaction.publishes == Publishes::kYes ? transaction.commands
+                                                                        : std::string_view());
+  if (!call.await_records(audience.channels())) return;
   if (transaction.denial) {
     call.fail(resp::Refusal(resp::Reason::kDiscarded, {*transaction.denial}).text);
   } else if (transaction.rejected) {
@@ -134,6 +138,8 @@ void exec(Call& call) {
     request.has_once = transaction.has_once;
     request.publishes = transaction.publishes == Publishes::kYes;
     if (transaction.publishes != Publishes::kNo) request.route = Command::kByKeys;
+    std::vector requests{&request};
+    audience.ask(call, requests);
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
     for (const auto& [sha, needed] : transaction.scripts) {
@@ -147,7 +153,7 @@ void exec(Call& call) {
     }
     // The next WATCH needs this one's link to be free, and a script with no key may touch any.
     if (request.carrier == Command::Carrier::kWatched || slot == kNoSlot) call.run_alone();
-    transaction.evaluated.empty() ? call.send(request) : send_with_bodies(call, request);
+    send_transaction(call, requests, std::move(audience));
   }
   end_transaction(call);
 }

@@ -1,4 +1,4 @@
-"""Each of 30 channels has a subscriber at the gateway. There, PUBLISH beside a key in MULTI or a script, and a script's PUBSUB NUMSUB, count 0 for
+"""Each of 30 channels has a subscriber at the gateway. There, PUBLISH in a script, and a script's PUBSUB NUMSUB, count 0 for
 most of them. The control sends the commands by themselves."""
 
 import time
@@ -13,9 +13,6 @@ with cluster(replicas=1) as (root, nodes), gw(nodes):
         {"alone": lambda n: c("PUBLISH", n, "x"), "numsub": lambda n: c("PUBSUB", "NUMSUB", n)[1]}
         if CONTROL
         else {
-            "multi": lambda n: c.pipeline([["MULTI"], ["SET", "k" + n, 1], ["PUBLISH", n, "x"], ["EXEC"]])[3][
-                1
-            ],
             "script": lambda n: c("EVAL", "return redis.call('publish', ARGV[1], 'x')", 1, "k" + n, n),
             "numsub in a script": lambda n: c(
                 "EVAL", "return redis.call('pubsub', 'numsub', ARGV[1])[2]", 1, "k" + n, n
