@@ -396,7 +396,9 @@ def test_scripts_that_were_once_in_use_are_evicted_in_the_end(make_cluster):
         assert client.call("EVAL", ADD, 1, "k") == 1
         for batch in range(12):
             some = scripts[batch * 1000 : (batch + 1) * 1000]
-            client.pipeline([call for each in some for call in [("EVAL", each, 0), ("EVALSHA", sha_of(each), 0)]])
+            client.pipeline(
+                [call for each in some for call in [("EVAL", each, 0), ("EVALSHA", sha_of(each), 0)]]
+            )
             assert client.call("EVALSHA", SHA, 1, "k") == batch + 2
         assert sum(client.call("SCRIPT", "EXISTS", *map(sha_of, scripts))) <= 4096
 
