@@ -68,15 +68,19 @@ SCENARIOS = {
         """logger_dies logged_primary_restarts logged_primary_loses_power logged_primary_is_lost
         logged_primary_is_cut_off blackout_while_logging logged_primary_is_lost_and_logger_reboots""",
         "loggers",
-        f"restart-wait={RESTART_WAIT}s",
-        "restart-without-silent=yes",
+        f"restart-wait={RESTART_WAIT}s restart-without-silent=yes",
         shards=5,
     ),
     "seals": Scenario(
+        "cold_start_damaged blackout_amid_change copied_folders rolled_back_disks",
+        "seals",
+        f"restart-wait={RESTART_WAIT}s",
+        shards=5,
+    ),
+    "dark": Scenario(
         "blackout_and_a_dark_rack cold_start_damaged blackout_amid_change copied_folders rolled_back_disks",
         "power-cuts seals",
-        f"restart-wait={RESTART_WAIT}s",
-        "restart-without-silent=yes",
+        f"restart-wait={RESTART_WAIT}s restart-without-silent=yes",
         shards=5,
     ),
     "restores": Scenario(
@@ -190,6 +194,8 @@ def main():
     if options.play_in:
         return play(SCENARIOS[names[0]], options.play_in, options.seed)
     os.environ["PATH"] += f":{Path(__file__).resolve().parents[2]}/build-servers/usr/bin"
+    if not shutil.which("redis-server"):
+        parser.error("this needs redis-server, which `make test` unpacks")
     folder = Path(tempfile.mkdtemp(prefix="quorate-promises-"))
     print(f"Seed {options.seed}. The timelines are in {folder}.", flush=True)
     with ThreadPoolExecutor(options.jobs) as pool:
