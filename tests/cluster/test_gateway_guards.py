@@ -53,19 +53,38 @@ def test_a_transaction_that_is_too_large_for_the_node_fails_alone(make_cluster):
     assert gateway.metric("links_lost_total") == 1
 
 
+def kill_two_primaries_in_the_script(cluster):
+    for _ in range(2):
+        victim = wait_until(
+            lambda: next((node for node in cluster.awake() if "fatal" in node.log()), None), "the script"
+        )
+        victim.kill()
+
+
 @pytest.mark.slow
 def test_a_script_is_not_sent_to_a_third_primary_after_two_have_died_of_it(make_cluster):
     cluster = make_cluster(spares=3, script_time="20s")
     with cluster.add_gateway(doubt_time=60, hold_time=60).connect(60) as client:
         assert client.call("SET", "k", 1) == "OK"
         client.send(("EVAL", "redis.log(redis.LOG_WARNING, 'fatal') while true do end", 1, "k"))
-        for _ in range(2):
-            victim = wait_until(
-                lambda: next((node for node in cluster.awake() if "fatal" in node.log()), None), "the script"
-            )
-            victim.kill()
+        kill_two_primaries_in_the_script(cluster)
         assert "2 primaries failed" in client.read() and client.call("GET", "k") == "1"
     assert not any("fatal" in node.log() for node in cluster.awake())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_a_withdrawn_repeat_under_once_is_not_said_never_to_have_run(make_cluster, in_transaction):
+    cluster = make_cluster(spares=3, script_time="20s")
+    charge = ("ONCE", "{k}token", 600_000, "EVAL", "return redis.call('INCRBY', KEYS[1], 250)", 1, "k")
+    repeat = [("MULTI",), charge, ("EXEC",)] if in_transaction else [charge]
+    with cluster.add_gateway(doubt_time=60, hold_time=60).connect(60) as client:
+        assert client.call(*charge) == 250
+        client.send(("EVAL", "redis.log(redis.LOG_WARNING, 'fatal') while true do end", 1, "k"), *repeat)
+        kill_two_primaries_in_the_script(cluster)
+        answer = [client.read() for _ in range(1 + len(repeat))][-1]
+        assert answer.code == "INDOUBT" and "2 primaries failed" in answer
+        assert client.call(*charge) == 250 and client.call("GET", "k") == "250"
 
 
 class Garbler(threading.Thread):

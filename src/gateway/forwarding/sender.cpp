@@ -43,6 +43,12 @@ void pass_on_trouble(const Request& refused) {
   next->trouble.since = may_pass ? kNever : std::min(next->trouble.since, refused.trouble.since);
 }
 
+// What stands for the gateway's own refusal of a ONCE, since no primary has said that the token is unused.
+resp::Refusal doubt_repeat(Origin& origin, std::string_view error) {
+  origin.doubted = true;
+  return resp::refused_repeat(error);
+}
+
 }  // namespace
 
 // The steps of an ordinary send are inlined, which saves 3% of a request's instructions.
@@ -356,9 +362,7 @@ void Sender::give_up(Request& request, Instant now) {
     error = as_doubt(error);
   } else if (command.has_once && !request.trouble.last_word &&
              resp::is_kind_of(error.reason, resp::Reason::kTryAgain)) {
-    // No primary has said that the token is unused.
-    origin.doubted = true;
-    error = resp::refused_repeat(error.text);
+    error = doubt_repeat(origin, error.text);
   }
   if (request.writes() && (command.runs_others || !command.publishes))
     origin.on_write_failed(command.ticket, request.in_doubt());
@@ -382,11 +386,11 @@ void Sender::settle_as_not_run(Request& request, Instant now) {
   }
   if (ends_nodes(request)) {
     ++parts_.dialler.stats.refused;
-    return settle(request,
-                  fmt::format("-ERR The command did not run. It is not sent again, since {} "
-                              "primaries failed while they had it\r\n",
-                              request.trouble.deaths),
-                  now);
+    std::string error = fmt::format(
+        "ERR The command did not run. It is not sent again, since {} primaries failed while they had it",
+        request.trouble.deaths);
+    if (command.has_once) error = doubt_repeat(origin, error).text;
+    return settle(request, fmt::format("-{}\r\n", error), now);
   }
   // A null would say that the wait had timed out, and what is behind it may rely on what it waited for.
   if (command.blocks() && origin.ending.wait_ended) {
