@@ -49,3 +49,12 @@ A longer wait only moves that moment. So neither a stopping gateway nor a stoppi
 | A path that drops only large packets | Probe a silent node with a large request and reply, and end a detour only when such a probe passes |
 
 [A draft](prototypes/gateway-pops-watches-and-narrow-paths.patch) has code for the pop, the `WATCH` and the large packets. It is not ready to be merged.
+
+A model read that draft and ran none of it:
+
+- Its rule for pops is sound, but a local client that half-closes behind a pop could get no reply from a full list. Release 0.3.0 gives that reply, and `test_a_blocking_pop_that_need_not_wait_is_answered_after_a_half_close` demands it.
+- Its rule for `WATCH` looks right. `test_a_script_that_has_just_run_at_the_old_gateway_is_known_to_the_new_one` holds a client back with a `WATCH`, so that test would need another way to do so.
+- Its probe of a path has a fixed limit of 2 s, so a node that stalls just after its greeting would pass for one behind a narrow path.
+
+[A second draft](prototypes/gateway-dates-a-half-close.patch) aims to keep both the job and that reply. The gateway sends the age of a half-closed client's last data with the pop. The node refuses the pop if another client may have added to the key since then. Writes that the gateway had settled in that client's session before the batch came do not count.
+The cost would be a pop that is cut when another client has pushed up to 20 ms before it. Time ran out before any test ran on this draft, so it is not merged.
