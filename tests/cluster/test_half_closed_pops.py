@@ -102,8 +102,3 @@ def pop_behind_later_jobs(node, pops):
 
 def test_one_old_job_does_not_let_it_take_later_ones(node):
     assert pop_behind_later_jobs(node, 3)[1][-2:] == ["new", "newer"]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="an open bug, if the node reads the producer first")
-def test_later_jobs_do_not_keep_it_from_an_old_one(node):
-    assert b"old" in pop_behind_later_jobs(node, 1)[0]

@@ -214,6 +214,25 @@ STORY(LoneCopy, AnHeirStillShowsWhatItInheritedAfterAPowerCut) {
   EXPECT_EQ(story.read(copies[2], 0), Outcome::kDone);
 }
 
+STORY(OpenBugs, AnHeirFromItsDiskStillShowsWhatItInheritedAfterAPowerCut) {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  ASSERT_EQ(story.write(copies[0], 0), Outcome::kDone);
+  story.lose(copies, Loss::kKill);
+  story.start(copies[2]);
+  story.await("take-over", copies[2]);
+  story.run_for(10ms);
+  ASSERT_EQ(story.read(copies[2], 0), Outcome::kDone);
+  story.cut_power(copies[2]);
+  story.start(copies[2]);
+  story.await("take-over", copies[2]);
+  story.run_for(200ms);
+  expect_failure(story.read(copies[2], 0) == Outcome::kDone, "it shows the key again");
+}
+
 STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
   Story story({.shards = 5});
   const Nodes copies = keep_the_primary_alone(story);
