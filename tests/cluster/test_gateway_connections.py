@@ -52,6 +52,26 @@ def test_a_subscription_that_fails_delivers_no_message(make_cluster):
             client.read()
 
 
+def test_a_subscription_that_is_refused_for_want_of_a_link_delivers_no_message(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway = cluster.add_gateway(start=False)
+    join = ["--port", str(gateway.port), "--join", cluster.address, "--hold-time", "4"]
+    gateway.spawn(["prlimit", "--nofile=288", gateway.program, "gateway", *join])  # 48 links for subscribers.
+    publishers, other = {cluster.key(n): cluster.primary(n) for n in (0, 1)}, cluster.key(0, "other")
+
+    def publish():
+        return sum(node.call("SPUBLISH", channel, "early") for channel, node in publishers.items())
+
+    with contextlib.ExitStack() as stack:
+        client, *crowd = (stack.enter_context(wait_until(gateway.connect)) for _ in range(48))
+        assert all(each.call("SSUBSCRIBE", other) == ["ssubscribe", other, 1] for each in crowd)
+        client.send(("SSUBSCRIBE", *publishers))
+        wait_until(lambda: publish() == 1, "half of the subscription")
+        assert client.read().code == "TRYAGAIN"
+        wait_until(lambda: publish() == 0, "that half to be taken back")
+        assert client.call("ECHO", "mine") == "mine"
+
+
 def test_two_users_share_a_script(guarded):
     gateway, script = guarded.add_gateway(), "return 7"
     sha = hashlib.sha1(script.encode()).hexdigest()

@@ -155,6 +155,22 @@ def test_a_copy_that_could_not_load_rejoins_once_the_data_fits(make_cluster, in_
 
 
 @pytest.mark.slow
+def test_a_killed_copy_that_could_not_load_rejoins_soon_after_a_flush(make_cluster, in_container):
+    cluster = make_cluster(shards=1, replicas=2)
+    primary, replica, _ = cluster.copies()
+    with primary.connect() as client:
+        assert all(client.call("SET", number, "v" * 100_000) == "OK" for number in range(2000))
+    cluster.wait_healthy()
+    replica.kill()
+    wait_until(lambda: replica not in cluster.copies(), "it to be dropped", 30)
+    replica.wrapper = in_container(128 << 20)
+    replica.start()
+    wait_until(lambda: is_too_small(cluster), "its report", 30)
+    assert primary.call("FLUSHALL") == "OK"
+    wait_until(lambda: replica.id in primary.admin("STATUS")["shards"][0]["in_sync"], "it to rejoin", 10)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("maxmemory, later", [("95%", "95%"), ("100%", "100%"), ("80%", "190mb")])
 def test_a_full_node_loads_again_in_the_same_container(make_cluster, in_container, maxmemory, later):
     cluster = make_cluster(shards=1, replicas=0, start=False, maxmemory=maxmemory)

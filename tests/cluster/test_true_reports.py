@@ -1,9 +1,12 @@
 """reshard and drain report only what has happened."""
 
 import os
+import subprocess
 import time
 
+import pytest
 from harness import wait_until
+from harness.connection import key_slot
 from harness.network import cut, in_group, private_network
 from moments import Following
 
@@ -58,6 +61,37 @@ def test_an_emptied_shard_does_not_retire_once_it_is_wanted_again(make_cluster, 
         rebalancer.resume()
         wait_until(lambda: emptied.admin("STATUS")["reshard"] is None, "the resharding to end")
     assert [bool(shard["slots"]) for shard in emptied.admin("STATUS")["shards"]] == [True] * 3
+
+
+@pytest.mark.slow
+def test_slots_stop_moving_to_a_shard_that_has_lost_a_copy(make_cluster):
+    cluster = make_cluster(shards=3, replicas=1, spares=2)
+    value, asked = os.urandom(3000), cluster.primary(0)
+    for shard in range(3):
+        ((first, last),) = cluster.shard(shard)["slots"]
+        writes = [("SET", key, value) for key in range(20_000) if first <= key_slot(key) <= last]
+        with cluster.primary(shard).connect() as client:
+            for start in range(0, len(writes), 100):
+                assert set(client.pipeline(writes[start : start + 100])) == {"OK"}
+
+    def new_shard():
+        return next((shard for shard in asked.admin("STATUS")["shards"] if shard["shard"] == 3), {})
+
+    command = [cluster.program, "reshard", asked.address, "--shards", "4", "--yes"]
+    with subprocess.Popen(command) as reshard:
+        try:
+            wait_until(lambda: new_shard().get("slot_count"), "the first range")
+            replica = cluster.node(new_shard()["in_sync"][1])
+            replica.kill()
+            wait_until(lambda: len(new_shard()["in_sync"]) == 1, "it to be dropped")
+            before = new_shard()["slot_count"]
+            with pytest.raises(subprocess.TimeoutExpired):
+                reshard.wait(25)
+            assert new_shard()["slot_count"] - before <= 1024  # The ranges that have begun still end.
+            replica.start()
+            assert reshard.wait(120) == 0
+        finally:
+            reshard.kill()
 
 
 def test_no_plan_is_made_for_a_shard_that_cannot_be_measured(make_cluster):
