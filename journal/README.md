@@ -182,6 +182,7 @@ These say what was measured or found at one commit.
 | [cost-of-the-fixes-of-0.3.1](cost-of-the-fixes-of-0.3.1.md) | What the fixes of 0.3.1 cost, on one shard and on 540 nodes |
 | [scorecard-before](scorecard-before.txt), [scorecard-after](scorecard-after.txt) | The scorecard of health, before and after [the judging was rewritten](judging-health-from-one-table.md) |
 | [closing-checks-of-0.3.0](closing-checks-of-0.3.0.md) | Earlier reproductions, new seeds, upgrades and the manual, and a standby that repeated old changes |
+| [closing-checks-of-0.3.1](closing-checks-of-0.3.1.md) | The last checks of 0.3.1, with what was tried and what had no time |
 | [real-machines-for-0.3.0](real-machines-for-0.3.0.md) | What only real machines could say about 0.3.0 |
 
 ## Bugs
@@ -399,33 +400,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A standby aborts each transaction that watches an expired key](bug-standby-aborts-a-watch-of-an-expired-key.md)
 - [A standby listed a hash whose fields had all expired](bug-standby-lists-a-hash-whose-fields-are-all-due.md)
 
-## Prototypes
-
-These were not landed, or were taken back. Each patch names the commit that it applies to.
-
-- [draft-0.3.0](prototypes/draft-0.3.0.patch)
-- [large-replies](prototypes/large-replies.patch)
-- [firmer-brake](prototypes/firmer-brake.patch)
-- [give-up-old-files](prototypes/give-up-old-files.patch)
-- [seal-probe](prototypes/seal-probe.patch)
-- [fewer-wake-ups](prototypes/fewer-wake-ups.patch)
-- [io-thread-variants](prototypes/io-thread-variants.patch)
-- [log-first-timing-only](prototypes/log-first-timing-only.patch)
-- [no-probation-after-leaving](prototypes/no-probation-after-leaving.patch)
-- [overload-mean-cost](prototypes/overload-mean-cost.patch)
-- [parallel-load](prototypes/parallel-load.patch)
-- [round-switches](prototypes/round-switches.patch)
-- [turn-estimate](prototypes/turn-estimate.patch)
-- [dictionary-values](prototypes/dictionary-values.patch)
-- [disk-only-copy](prototypes/disk-only-copy.patch)
-- [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
-- [held-bulletins](prototypes/held-bulletins.patch)
-- [round-cost-switches](prototypes/round-cost-switches.patch)
-- [common-lane](prototypes/common-lane.patch)
-- [gateway-pops-watches-and-narrow-paths](prototypes/gateway-pops-watches-and-narrow-paths.patch)
-- [judge-of-spare-feeds](prototypes/judge-of-spare-feeds.patch)
-- [stalled-threads](prototypes/stalled-threads.patch)
-- [stand-in-lanes](prototypes/stand-in-lanes.pml)
 - [An ACL file that Valkey had saved was refused](bug-acl-file-of-valkey.md)
 - [A shard that was added while the backup was away did not keep its log](bug-added-shard-is-not-followed.md)
 - [The restore that `recover` advised restored nothing](bug-advised-restore-restores-nothing.md)
@@ -674,3 +648,39 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [Open finds in scripts, older maps and pops](open-finds-in-scripts-and-older-maps.md)
 - [Outages that were seen once, and two limits](outages-seen-once.md)
 - [Waits beside an intact copy that stay](waits-that-stay.md)
+- [A joining copy's full disk made its shard refuse writes](bug-joining-copy-counts-as-a-full-disk.md)
+- [A shard evicted a script that was in use](bug-script-in-use-is-evicted.md)
+- [A gateway said that a withdrawn repeat under `ONCE` did not run](bug-withdrawn-repeat-is-said-not-to-have-run.md)
+
+## Prototypes
+
+These were not landed, or were taken back. Each patch names the commit that it applies to.
+
+- [draft-0.3.0](prototypes/draft-0.3.0.patch)
+- [large-replies](prototypes/large-replies.patch)
+- [firmer-brake](prototypes/firmer-brake.patch)
+- [give-up-old-files](prototypes/give-up-old-files.patch)
+- [seal-probe](prototypes/seal-probe.patch)
+- [fewer-wake-ups](prototypes/fewer-wake-ups.patch)
+- [io-thread-variants](prototypes/io-thread-variants.patch)
+- [log-first-timing-only](prototypes/log-first-timing-only.patch)
+- [no-probation-after-leaving](prototypes/no-probation-after-leaving.patch)
+- [overload-mean-cost](prototypes/overload-mean-cost.patch)
+- [parallel-load](prototypes/parallel-load.patch)
+- [round-switches](prototypes/round-switches.patch)
+- [turn-estimate](prototypes/turn-estimate.patch)
+- [dictionary-values](prototypes/dictionary-values.patch)
+- [disk-only-copy](prototypes/disk-only-copy.patch)
+- [eight-byte-blocks](prototypes/eight-byte-blocks.patch)
+- [held-bulletins](prototypes/held-bulletins.patch)
+- [round-cost-switches](prototypes/round-cost-switches.patch)
+- [common-lane](prototypes/common-lane.patch)
+- [gateway-pops-watches-and-narrow-paths](prototypes/gateway-pops-watches-and-narrow-paths.patch)
+- [judge-of-spare-feeds](prototypes/judge-of-spare-feeds.patch)
+- [stalled-threads](prototypes/stalled-threads.patch)
+- [stand-in-lanes](prototypes/stand-in-lanes.pml)
+- [flushed-script-stays-flushed](prototypes/flushed-script-stays-flushed.patch)
+- [gateway-dates-a-half-close](prototypes/gateway-dates-a-half-close.patch)
+- [impatient-storm](prototypes/impatient-storm.patch)
+- [staged-slot-within-budget](prototypes/staged-slot-within-budget.patch)
+- [standby-watch-of-an-expired-key](prototypes/standby-watch-of-an-expired-key.patch)

@@ -18,3 +18,15 @@ TMPDIR=/dev/shm bench/failover --shards 180 --racks 7 --hosts 10 --rate 20000 --
 | The same for a frozen rack | 239 (228-247) | 234 (228-365) |
 
 Pipelined traffic takes about 7% more processor time. That has not been traced to a fix.
+
+The later c6a64f63 was timed in the same way, but without `--repeats 1 --alone` for `bench/compare`.
+
+| Figure | c6a64f63 | 0.3.0 |
+| --- | --- | --- |
+| `steady`, thousands of operations per CPU-second | 10.6 (10.0-10.8) | 10.6 (10.1-11.5) |
+| `tollgate-p8`, the same | 191 (162-195) | 199 (182-211) |
+| `values-32k-p8`, the same | 11.0 (9.3-11.6) | 11.9 (10.3-12.2) |
+| 540 nodes, a killed rack, in ms | 184 (172-194) | 158 (152-273) |
+| The same for a frozen rack | 270 (256-274) | 267 (227-305) |
+
+Since 8a603763, a gateway's transaction with `PUBLISH` waits once for a paused hub. That took 0.42 s with replicas and 1.01 s without, against at most 0.07 s before (one run each).
