@@ -1,7 +1,6 @@
 """One gateway's SCRIPT FLUSH gives OK amid a resharding, but a script that clients call only by hash lives on."""
 
 import hashlib
-import sys
 import threading
 import time
 

@@ -7,7 +7,6 @@ The control spreads the same data over all slots. MB and LIMIT (MiB) give other 
 import os
 import re
 import subprocess
-import sys
 from pathlib import Path
 
 import kit
@@ -28,9 +27,18 @@ with kit.Fleet() as fleet:
 
     def start(port):
         (rings := fleet.rings / str(port)).mkdir(exist_ok=True)
-        wrapper = ["unshare", "-rm", "sh", "-c", f'mount --bind {groups.parent} /sys/fs/cgroup && exec "$@"', "sh"]
+        wrapper = [
+            "unshare",
+            "-rm",
+            "sh",
+            "-c",
+            f'mount --bind {groups.parent} /sys/fs/cgroup && exec "$@"',
+            "sh",
+        ]
         node = [kit.QUORATE, "node", f"--port={port}", f"--dir={fleet.root}/{port}", f"--ring-folder={rings}"]
-        fleet.procs[port] = subprocess.Popen([*wrapper, *node], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        fleet.procs[port] = subprocess.Popen(
+            [*wrapper, *node], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        )
 
     def peak(port):
         text = Path(f"/proc/{fleet.procs[port].pid}/status").read_text()
@@ -51,7 +59,9 @@ with kit.Fleet() as fleet:
     must("promote", WEST, "--source-gone", "--yes")
     start(9000)
     assert kit.until(lambda: str(kit.reply(9000, "GET", "x")).startswith("STANDBY"), 40)
-    code, text = kit.tool("standby", EAST, "--of", WEST, "--set-aside", fleet.root / "aside", "--yes", timeout=150)
+    code, text = kit.tool(
+        "standby", EAST, "--of", WEST, "--set-aside", fleet.root / "aside", "--yes", timeout=150
+    )
     print(text.splitlines()[-1])
     kit.end(
         code == 0 and peak(9000) < LIMIT,
