@@ -11,3 +11,4 @@
 **Cost.** A client that repeats every `INDOUBT` under `ONCE` now also repeats a request that may be what kills the primaries.
 
 **Test.** `test_a_withdrawn_repeat_under_once_is_not_said_never_to_have_run`.
+Its first form failed in 3 of 144 cases, in which the repeat was answered and not withdrawn. It now demands the first reply in that case, and sets the fault up again.
