@@ -332,6 +332,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A torn write took back acknowledged writes that shared its page](bug-torn-write-harms-synced-ones.md)
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
 - [Two nodes from one folder never settled](bug-two-nodes-from-one-folder.md)
+- [Two tests failed on a busy machine](bug-two-tests-fail-on-a-busy-machine.md)
 - [WAITAOF confirmed a write that had been refused](bug-waitaof-covers-refused-write.md)
 - [A write in doubt overwrote its client's later write](bug-write-in-doubt-runs-late.md)
 - [Heavy writes outran snapshots, full copies and moves](bug-writes-outrun-work-that-must-end.md)

@@ -1,7 +1,7 @@
 """Real clusters for tests and benchmarks. The tests' fixtures are in tests/conftest.py."""
 
 from .bench import Bench, BenchRun
-from .cluster import Cluster, Node
+from .cluster import PATIENT, Cluster, Node
 from .connection import Connection, Error, key_in, key_slot
 from .gateway import Gateway
 from .peers import Peer, form_cluster
@@ -9,6 +9,7 @@ from .ports import Ports
 from .program import QUORATE, quorate, wait_until
 
 __all__ = [
+    "PATIENT",
     "QUORATE",
     "Bench",
     "BenchRun",

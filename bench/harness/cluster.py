@@ -18,10 +18,12 @@ from .node import Node, kill_strays, remove_rings
 from .ports import Ports
 from .program import QUORATE, quorate, wait_until
 
-__all__ = ["Cluster", "Node", "kill_strays", "remove_rings"]
+__all__ = ["PATIENT", "Cluster", "Node", "kill_strays", "remove_rings"]
 
 CRASH = re.compile(r"Sanitizer|runtime error:|[Cc]heck failed|terminate called")
 RETRY_CODES = {"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "NOREPLICAS"}
+# A shard with these settings waits for a paused replica. Without the margin, it may drop that replica as slow.
+PATIENT = {"node_timeout": "60s", "evict_after": "60s", "slow_margin": "10s"}
 
 
 class Cluster:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from application import PROGRAMS
-from harness import wait_until
+from harness import PATIENT, wait_until
 
 LIBRARIES = {"redis-py": (PROGRAMS / "python", "caching.py"), "node-redis": ("node", "caching.js")}
 
@@ -28,7 +28,7 @@ def caching_client(library, kind, port):
 @pytest.mark.parametrize("kind", ["node", "gateway"])
 @pytest.mark.parametrize("library", LIBRARIES)
 def test_a_cache_spares_the_shard_and_follows_a_hand_over(make_cluster, library, kind):
-    cluster = make_cluster(shards=1, node_timeout="60s", evict_after="60s", slow_margin="10s")
+    cluster = make_cluster(shards=1, **PATIENT)
     old = cluster.primary()
     server = cluster.add_gateway() if kind == "gateway" else old
     with server.connect() as probe:  # A new cluster's gateway may not have heard of its protocol level yet.

@@ -33,17 +33,20 @@ def test_replies_keep_their_order_however_requests_are_cut_up(make_node):
 
 
 def test_a_pipeline_that_begins_with_unheld_replies_is_answered_in_one_piece(make_node):
-    split = 0
+    splits = []  # How long the first piece of each split answer took.
     with make_node().connect() as client:
         for n in range(1, 500):
+            sent = time.monotonic()
             client.send(("WATCH", "n"), ("MULTI",), ("INCR", "n"), ("EXEC",), ("PING",))
             replies = client.socket.recv(1000)
-            split += not replies.endswith(b"+PONG\r\n")
+            if not replies.endswith(b"+PONG\r\n"):
+                splits.append(time.monotonic() - sent)
             while not replies.endswith(b"+PONG\r\n") and (more := client.socket.recv(1000)):
                 replies += more
             assert replies == b"+OK\r\n+OK\r\n+QUEUED\r\n*1\r\n:%d\r\n+PONG\r\n" % n
-    # A node that loses its core for a millisecond ends the client's turn, and sends what it has.
-    assert split < 25
+    # A node ends a client's turn after 0.5 ms, and sends what it has. So a sooner piece has no excuse.
+    assert [took for took in splits if took < 0.0005] == []
+    assert len(splits) < 250
 
 
 def test_a_client_may_write_a_whole_pipeline_before_it_reads(make_node):

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 import redis
-from harness import wait_until
+from harness import PATIENT, wait_until
 
 
 def test_a_cache_makes_room_for_fare_holds_and_its_evictions_outlast_a_failover(make_cluster):
@@ -68,7 +68,7 @@ def test_a_stock_client_hears_of_expiry_and_eviction(make_cluster):
 
 
 def test_a_notification_waits_until_its_change_could_be_acknowledged(make_cluster):
-    cluster = make_cluster(shards=1, notify_keyspace_events="KA", evict_after="60s", node_timeout="60s")
+    cluster = make_cluster(shards=1, notify_keyspace_events="KA", **PATIENT)
     primary, *replicas = cluster.copies()
     with primary.connect() as listener, primary.connect() as writer:
         listener.call("SUBSCRIBE", "__keyspace@0__:hold")

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Error, wait_until
+from harness import PATIENT, Error, wait_until
 
 VALUE = "x" * 100_000
 
@@ -266,7 +266,7 @@ def test_a_resharding_that_a_disk_cannot_hold_is_refused(on_small_disks):
 
 
 def test_a_plan_does_not_pass_over_the_small_disk_of_a_replica_that_answers_late(on_small_disks):
-    cluster = on_small_disks("32m", shards=2, node_timeout="60s", evict_after="60s", slow_margin="10s")
+    cluster = on_small_disks("32m", shards=2, **PATIENT)
     for n in range(40):
         assert cluster.call("SET", f"key{n}", VALUE) == "OK"
     primary, replica = cluster.primary(0), cluster.replicas(0)[-1]
@@ -324,7 +324,7 @@ def test_a_resharding_is_refused_for_its_spares_only_if_too_few_have_room(on_sma
 
 
 def test_a_plan_does_not_wait_long_for_a_frozen_replicas_disk(make_cluster):
-    cluster = make_cluster(shards=1, node_timeout="60s", evict_after="60s", slow_margin="10s")
+    cluster = make_cluster(shards=1, **PATIENT)
     primary, _, frozen = cluster.copies()
     frozen.pause()
     cluster.run("reshard", primary.address, "--shards", 1, "--plan", timeout=30)

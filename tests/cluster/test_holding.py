@@ -2,7 +2,7 @@
 
 import select
 
-from harness import Error, key_in, key_slot, wait_until
+from harness import PATIENT, Error, key_in, key_slot, wait_until
 
 
 def unanswered(client):
@@ -28,7 +28,7 @@ def test_redirects_name_the_primary_and_agree_with_the_map(cluster):
 
 
 def test_no_reply_leaves_until_every_replica_has_confirmed(make_cluster):
-    cluster = make_cluster(shards=1, node_timeout="60s", evict_after="60s", hold_time="60s")
+    cluster = make_cluster(shards=1, hold_time="60s", **PATIENT)
     primary, replica = cluster.primary(), cluster.replicas()[1]
     with primary.connect() as writer, primary.connect() as reader:
         assert writer.pipeline([("SET", "k", 1), ("WAIT", 2, 0), ("WAITAOF", 1, 2, 0)]) == ["OK", 2, [1, 2]]
@@ -43,7 +43,7 @@ def test_no_reply_leaves_until_every_replica_has_confirmed(make_cluster):
 
 
 def test_a_primary_that_cannot_confirm_refuses_and_runs_nothing(make_cluster):
-    cluster = make_cluster(shards=1, node_timeout="60s", evict_after="60s", hold_time="200ms")
+    cluster = make_cluster(shards=1, hold_time="200ms", **PATIENT)
     primary, replica = cluster.primary(), cluster.replicas()[0]
     replica.pause()
 

@@ -5,7 +5,7 @@ import itertools
 import time
 
 import pytest
-from harness import wait_until
+from harness import PATIENT, wait_until
 from harness.network import add_rules, drop_packets, private_network
 from test_links import dialled_ports
 from test_message_order import CHANNEL, heal, publish_with, texts
@@ -37,7 +37,7 @@ def await_delivery(node):
 
 
 def test_a_message_that_is_held_as_a_hand_over_begins_arrives(make_cluster):
-    cluster = make_cluster(shards=2, node_timeout="60s", evict_after="60s")
+    cluster = make_cluster(shards=2, **PATIENT)
     (_, heir, laggard), key = cluster.copies(1), cluster.key(1)
     gateway, hub = cluster.add_gateway(), cluster.primary(0)
     with gateway.connect() as client, hub.connect() as subscriber, heir.connect() as admin:

@@ -9,7 +9,7 @@ import struct
 import time
 
 import pytest
-from harness import Connection, Error, wait_until
+from harness import PATIENT, Connection, Error, wait_until
 from harness.connection import key_slot
 from test_live_changes import logs_in, refusal, setting, write
 
@@ -359,7 +359,7 @@ def test_nodes_that_are_cut_off_together_do_not_vouch_for_each_other(make_cluste
 
 
 def test_a_message_that_is_refused_for_its_login_is_not_overtaken(make_cluster, folder):
-    cluster = make_cluster(shards=1, env=ROOT, node_timeout="60s", evict_after="60s")
+    cluster = make_cluster(shards=1, env=ROOT, **PATIENT)
     define(cluster, folder, "app")
     primary, *replicas = cluster.copies()
     with connect_as(primary, "app") as client, connect_as(primary, "app") as probe:

@@ -11,11 +11,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Error, wait_until
+from harness import PATIENT, Error, wait_until
 from harness.network import drop_packets, private_network
 
 EVERYTHING = None
-PATIENT = {"node_timeout": "60s", "evict_after": "60s", "slow_margin": "10s"}  # No stall drops a copy.
 CHANNEL = "__redis__:invalidate"
 
 

@@ -5,9 +5,8 @@ import urllib.error
 import urllib.request
 
 import pytest
-from harness import key_slot, wait_until
+from harness import PATIENT, key_slot, wait_until
 
-PATIENT = {"shards": 1, "node_timeout": "60s", "evict_after": "60s", "hold_time": "60s"}
 CHARGE = "redis.call('PUBLISH', 'charges', redis.call('INCR', KEYS[1]))"
 
 
@@ -25,7 +24,7 @@ def http_status(node, path):
 
 @pytest.mark.parametrize("silence", [[("CLIENT", "REPLY", "SKIP")], [("CLIENT", "REPLY", "OFF")]])
 def test_wait_covers_writes_that_got_no_reply(make_cluster, silence):
-    cluster = make_cluster(**PATIENT)
+    cluster = make_cluster(shards=1, hold_time="60s", **PATIENT)
     primary, replica = cluster.primary(), cluster.replicas()[0]
     with primary.connect() as client:
         replica.pause()
@@ -56,7 +55,7 @@ def test_replies_that_are_off_stay_off_until_reset(make_cluster):
 
 
 def test_messages_wait_for_the_writes_before_them(make_cluster):
-    cluster = make_cluster(**PATIENT | {"shards": 2})
+    cluster = make_cluster(shards=2, hold_time="60s", **PATIENT)
     primary, replica, key, channel = (
         cluster.primary(0),
         cluster.replicas(0)[0],
