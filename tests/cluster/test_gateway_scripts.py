@@ -2,14 +2,16 @@
 
 import hashlib
 import itertools
+import re
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
 from harness.connection import key_in
-from harness.network import drop_packets, private_network
+from harness.network import count_packets, drop_packets, private_network
 
 ADD = "return redis.call('incr', KEYS[1])"
 SHA = hashlib.sha1(ADD.encode()).hexdigest()
@@ -423,3 +425,107 @@ def test_a_full_shard_vouches_for_a_script_that_it_has_run(make_cluster):
         assert [client.call("EVALSHA", sha_of("return 7"), 1, key) for key in (full, full, other)] == [7] * 3
         assert client.call("SCRIPT", "FLUSH") == "OK"
         assert client.call("EVALSHA", sha_of("return 8"), 1, other).code == "NOSCRIPT"
+
+
+def test_a_call_that_was_queued_before_a_flush_brings_no_script_back(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway, by_hash = cluster.add_gateway(), ("EVALSHA", SHA, 1, cluster.key(1))
+    with gateway.connect() as client:
+        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        assert client.pipeline([("MULTI",), by_hash]) == ["OK", "QUEUED"]
+        assert gateway.call("SCRIPT", "FLUSH") == "OK"
+        assert "NOSCRIPT" in str(client.call("EXEC")) and client.call(*by_hash).code == "NOSCRIPT"
+
+
+def log_in_apart(cluster, client):
+    """Another user's requests take other links."""
+    cluster.run("user", cluster.address, "operator", "on nopass ~* +@all")
+    assert client.call("AUTH", "operator", "any") == "OK"
+    assert [client.call("GET", cluster.key(shard)) for shard in range(2)] == [None, None]
+
+
+def test_a_shard_that_a_flush_has_yet_to_reach_does_not_vouch_for_a_script(network, make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway, by_hash = cluster.add_gateway(hold_time=60, doubt_time=60), ("EVALSHA", SHA, 1, cluster.key(1))
+    late, early = cluster.primary(0), cluster.primary(1)
+    with gateway.connect(60) as client, gateway.connect(60) as operator:
+        log_in_apart(cluster, operator)
+        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        marker = early.call("SCRIPT", "LOAD", "return 7")
+        links = re.findall(r" addr=\S+:(\d+) .* user=operator\b", late.call("CLIENT", "LIST"))
+        assert links
+        drop_packets(*(f"tcp sport {port}" for port in links))
+        operator.send(("SCRIPT", "FLUSH"))
+        wait_until(lambda: early.call("SCRIPT", "EXISTS", marker) == [0], "the flush at one shard")
+        client.send(by_hash)
+        time.sleep(0.2)
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        assert operator.read() == "OK"
+        assert ["NOSCRIPT" in str(reply) for reply in (client.read(), client.call(*by_hash))] == [True] * 2
+
+
+@pytest.mark.parametrize("queued", [False, True])
+def test_a_flush_does_not_overtake_a_call_that_carries_its_script(network, make_cluster, queued):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway, by_hash = cluster.add_gateway(hold_time=3, doubt_time=60), ("EVALSHA", SHA, 1, cluster.key(1))
+    with gateway.connect(60) as client, gateway.connect(60) as operator:
+        log_in_apart(cluster, operator)
+        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
+        large, held = "x" * 1500, f"tcp dport {cluster.primary(1).port} ip length > 1000"
+        drop_packets(held)
+        sent = count_packets(held)
+        if queued:
+            assert client.pipeline([("MULTI",), (*by_hash, large)]) == ["OK", "QUEUED"]
+        client.send(("EXEC",) if queued else (*by_hash, large))
+        wait_until(sent, "the call to leave")
+        assert str(operator.call("SCRIPT", "FLUSH")).startswith("TRYAGAIN An earlier call")
+        assert cluster.primary(0).call("SCRIPT", "EXISTS", SHA) == [1]
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        assert client.read() == ([1] if queued else 1)
+        assert operator.call("SCRIPT", "FLUSH") == "OK" and client.call(*by_hash).code == "NOSCRIPT"
+
+
+def test_a_flush_that_fails_only_delays_a_call(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway = cluster.add_gateway(hold_time=60)
+    with gateway.connect(60) as client, gateway.connect(60) as operator, ThreadPoolExecutor() as pool:
+        for n in range(20):
+            assert client.call("EVAL", f"return {n}", 1, cluster.key(0)) == n
+            flushes = pool.submit(operator.pipeline, [("SCRIPT", "FLUSH", "NEVER")] * 20)
+            assert client.call("EVALSHA", sha_of(f"return {n}"), 1, cluster.key(1)) == n
+            assert {reply.code for reply in flushes.result()} == {"ERR"}
+
+
+@pytest.mark.slow
+def test_a_script_that_is_in_use_stays_flushed_while_slots_move(make_cluster):
+    cluster = make_cluster(shards=4)
+    gateway = cluster.add_gateway()
+
+    def change():
+        for shards in (3, 4) * 2:
+            cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+
+    def keep_calling(sha, key, stop):
+        with gateway.connect(60) as caller:
+            while not stop.is_set():
+                caller.call("EVALSHA", sha, 1, key)
+
+    with gateway.connect(60) as client, ThreadPoolExecutor(9) as pool:
+        changing, rounds, flushes = pool.submit(change), itertools.count(), 0
+        while not changing.done():
+            n, stop = next(rounds), threading.Event()
+            sha = sha_of(f"return {n}")
+            assert client.call("EVAL", f"return {n}", 1, "a") == n
+            callers = [pool.submit(keep_calling, sha, key, stop) for key in "abcdefgh"]
+            try:
+                time.sleep(0.02)
+                flushed = client.call("SCRIPT", "FLUSH") == "OK"
+                time.sleep(0.01)
+            finally:
+                stop.set()
+            for caller in callers:
+                caller.result()
+            flushes += flushed
+            assert not flushed or n not in [client.call("EVALSHA", sha, 1, key) for key in "abcdefgh"]
+        changing.result()
+    assert flushes > 0

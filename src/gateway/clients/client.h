@@ -67,6 +67,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     std::optional<std::string> denial;    // Of its MULTI.
     std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
     std::set<std::string> evaluated;      // The hashes of those that go with their bodies.
+    // ScriptCache::mark() when it first queued an EVALSHA as an EVAL on a shard's word.
+    std::optional<std::uint64_t> copied_at;
   };
   struct Watches {
     Slot slot;
@@ -95,9 +97,11 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   struct FanOut {
     SlotSet left = SlotSet::all();  // No part has answered for them yet.
     std::vector<std::string> parts;
-    std::vector<ShardIndex> shards;  // Beside `parts`.
-    bool confirmed = false;          // The second pass of Cover::kShardsAndHeirs is over.
-    std::uint64_t outdated_map = 0;  // The version of the map that this pass has found to be old.
+    std::vector<ShardIndex> shards;            // Beside `parts`.
+    bool confirmed = false;                    // The second pass of Cover::kShardsAndHeirs is over.
+    std::uint64_t outdated_map = 0;            // The version of the map that this pass has found to be old.
+    std::shared_ptr<const void> script_flush;  // See ScriptCache::Token.
+    Instant began_at;                          // Of that flush.
   };
   // A WAIT or WAITAOF.
   struct Confirming {
@@ -107,6 +111,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   // What the shards have said about the script of the request at this position.
   struct ScriptCheck {
     std::uint64_t position = UINT64_MAX;
+    std::uint64_t mark = 0;  // ScriptCache::mark() before the first question.
     std::vector<ShardIndex> asked;
     bool exists = false;
     bool met_silence = false;

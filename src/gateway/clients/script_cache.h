@@ -61,6 +61,16 @@ class ScriptCache {
   void visit_since(std::uint64_t& edition,
                    absl::FunctionRef<void(const std::string&, const std::string&)> visit) const;
 
+  // A copy is an EVALSHA that goes as an EVAL. It would undo a flush, so the two are never under way
+  // together. Each is under way for as long as its token lives.
+  using Token = std::shared_ptr<const void>;
+  Token begin_copy() const { return copies_; }
+  Token begin_flush() { return ++flushes_begun_, flushes_; }
+  bool is_copying() const { return copies_.use_count() > 1; }
+  // Whether a flush has been under way at any moment since the mark was taken.
+  bool has_flushed_since(std::uint64_t mark) const { return mark != flushes_begun_; }
+  std::uint64_t mark() const { return flushes_.use_count() > 1 ? UINT64_MAX : flushes_begun_; }
+
   // It may add scripts that another gateway has sent, and that have not been read yet.
   std::function<void()> catch_up = [] {};
 
@@ -81,6 +91,9 @@ class ScriptCache {
   std::size_t use_bytes_ = 0;
   std::uint64_t time_ = 0;
   std::uint64_t edition_ = 0;
+  Token copies_ = std::make_shared<char>();
+  Token flushes_ = std::make_shared<char>();
+  std::uint64_t flushes_begun_ = 0;
 };
 
 }  // namespace quorate::gateway

@@ -36,15 +36,18 @@ std::vector<ShardIndex> next_to_ask(const Call& call, const ScriptCache::Use& us
 }
 
 // The gateway's copy may have outlived a flush through another gateway, or come with an EVAL that never ran.
-// So it is used only after a shard has said, to this user, that it has the script. Silence is no yes. It may
-// put the call off.
+// So it is used only after a shard has said, to this user, that it has the script. Silence is no yes, and a
+// yes amid a flush counts as silence, since the flush may have yet to reach that shard. It may put the call
+// off.
 bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) {
   Client::ScriptCheck& check = call.client.script_check;
-  if (check.position != call.client.position) check = {call.client.position};
+  ScriptCache& cache = call.parts.scripts;
+  if (check.position != call.client.position) check = {call.client.position, cache.mark()};
+  if (cache.has_flushed_since(check.mark)) check.met_silence |= std::exchange(check.exists, false);
   if (check.exists || !call.await_quiet()) return check.exists;
   const std::vector<ShardIndex> shards = next_to_ask(call, use);
   if (shards.empty()) {
-    // A shard that is failing over will soon answer.
+    // A shard that is failing over will soon answer, and a flush will soon end.
     use.sought_since = check.met_silence ? std::min(use.sought_since, call.now) : kNever;
     if (check.met_silence && call.now < use.sought_since + call.parts.dialler.options.hold_time) {
       check = {};
@@ -63,7 +66,6 @@ bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) 
   }
   // Older nodes do not answer a user who lacks SCRIPT EXISTS, whose scripts must go on working.
   const bool trusts_denial = call.parts.dialler.level < kFourthProtocolLevel;
-  ScriptCache& cache = call.parts.scripts;
   call.ask_first(requests, [=, &check, &cache, login = call.client.login, sha = std::string(use.sha),
                             asked_at = cache.time()](PartReplies parts) {
     ScriptCache::Use* const known = cache.find(login->user, sha);
@@ -74,7 +76,7 @@ bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) 
       check.met_silence |= failed && resp::worth_retrying(parts[i]);
       if (!has_it) continue;
       known->witness = shards[i];
-      known->sought_since = kNever;
+      if (!cache.has_flushed_since(check.mark)) known->sought_since = kNever;
       if (parts[i] == "*2\r\n:1\r\n:1\r\n") known->note_stored(shards[i], asked_at);
     }
   });
@@ -162,9 +164,11 @@ void run_script(Call& call) {
     if (!script.by_hash && !script.given.empty()) call.run_alone();
     return call.send(request);
   }
+  ScriptCache::Token copy = script.as_eval.empty() ? nullptr : call.parts.scripts.begin_copy();
   call.send_all(std::array{&request}, [&cache = call.parts.scripts, login = call.client.login,
                                        sha = std::string(script.use->sha), shard = call.shard(),
-                                       by_hash = script.by_hash](PartReplies parts, resp::Writer& reply) {
+                                       by_hash = script.by_hash,
+                                       copy = std::move(copy)](PartReplies parts, resp::Writer& reply) {
     const bool failed = parts.front().starts_with('-');
     const bool eval_denied = failed && resp::eval_denied(parts.front());
     eval_denied&& by_hash ? reply.error(text_of(resp::Reason::kNoScript)) : reply.raw(parts.front());
@@ -239,7 +243,22 @@ void write_changed(PartReplies parts, resp::Writer& reply) {
 void change_everywhere(Call& call) { send_to_shards(call, write_changed, Cover::kShardsAndHeirs); }
 
 // Slots that move bring their shard's scripts, so a shard that gets some is flushed again.
-void flush_scripts(Call& call) { send_to_shards(call, write_changed, Cover::kSlots); }
+void flush_scripts(Call& call) {
+  std::unique_ptr<Client::FanOut>& fan_out = call.client.fan_out;
+  if (!fan_out) {
+    if (!call.await_rights(call.command)) return;
+    fan_out = std::make_unique<Client::FanOut>();
+    fan_out->began_at = call.now;
+    // A flush that the nodes will deny must not hold up other users' scripts.
+    if (!call.denial_of(call.command)) fan_out->script_flush = call.parts.scripts.begin_flush();
+  }
+  // No copy begins amid a flush, so only the first pass can have to wait.
+  if (!fan_out->script_flush || !call.parts.scripts.is_copying())
+    return send_to_shards(call, write_changed, Cover::kSlots);
+  if (call.now < fan_out->began_at + call.parts.dialler.options.hold_time) return call.pause();
+  fan_out.reset();
+  call.fail("TRYAGAIN An earlier call of a script has yet to end, and could bring its script back");
+}
 
 constexpr Rule kScriptRules[] = {
     {"eval", run_script, Rule::kQueueable},
@@ -268,6 +287,9 @@ void append_to_transaction(Call& call) {
   if (call.put_off) return;
   resp::append_request(transaction.commands, script.as_eval.empty() ? call.args : Args(script.as_eval));
   transaction.publishes = std::max(transaction.publishes, publishes(call, script));
+  if (!script.as_eval.empty() && !transaction.copied_at &&
+      !transaction.evaluated.contains(std::string(script.use->sha)))
+    transaction.copied_at = call.parts.scripts.mark();
   if (script.use != nullptr && (!script.by_hash || !script.as_eval.empty()))
     transaction.evaluated.emplace(script.use->sha);
   if (script.given.empty() || !script.as_eval.empty()) return;

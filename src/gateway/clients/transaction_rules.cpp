@@ -96,17 +96,19 @@ void watch(Call& call) {
 
 void send_transaction(Call& call, std::span<Command* const> requests, TransactionAudience audience) {
   if (requests.size() == 1 && call.client.transaction->evaluated.empty()) return call.send(*requests.front());
-  call.send_all(requests, [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
-                           hashes = std::move(call.client.transaction->evaluated),
-                           audience = std::move(audience)](std::span<const std::string> parts,
-                                                           resp::Writer& reply) {
-    audience.write(parts, reply);
-    if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) || !std::exchange(client.eval_denied, false))
-      return;
-    for (const std::string& sha : hashes) {
-      if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->is_brought = false;
-    }
-  });
+  call.send_all(requests,
+                [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
+                 hashes = std::move(call.client.transaction->evaluated),
+                 copy = call.client.transaction->copied_at ? call.parts.scripts.begin_copy() : nullptr,
+                 audience = std::move(audience)](std::span<const std::string> parts, resp::Writer& reply) {
+                  audience.write(parts, reply);
+                  if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) ||
+                      !std::exchange(client.eval_denied, false))
+                    return;
+                  for (const std::string& sha : hashes) {
+                    if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->is_brought = false;
+                  }
+                });
 }
 
 void exec(Call& call) {
@@ -127,6 +129,8 @@ void exec(Call& call) {
     call.fail(kCrossSlot);
   } else if (client.watches && client.watches->failed) {
     call.reply.null_array();
+  } else if (transaction.copied_at && call.parts.scripts.has_flushed_since(*transaction.copied_at)) {
+    call.fail(resp::Refusal(resp::Reason::kDiscarded, {text_of(resp::Reason::kNoScript)}).text);
   } else if (!call.may_publish(transaction.publishes)) {
     if (call.put_off) return;
   } else {

@@ -1,13 +1,15 @@
-"""One gateway's SCRIPT FLUSH gives OK amid a resharding, but a script that clients call only by hash lives on."""
+"""SCRIPT FLUSH gives OK at one gateway, but a script that clients call only by its hash at another lives on.
+In the control the flush goes through the callers' own gateway."""
 
 import hashlib
 import threading
 import time
 
-from kit import CONTROL, C, cluster, end, gw, tool
+from kit import CONTROL, C, cluster, end, gw
 
-with cluster(shards=4) as (root, nodes), gw(nodes) as g:
+with cluster(shards=4) as (root, nodes), gw(nodes) as g, gw(nodes, 8991) as other:
     admin, callers = C(g.port, 30), [C(g.port, 30) for _ in range(8)]
+    operator = C((g if CONTROL else other).port, 30)
 
     def survives(i):
         body, stop = f"return {i}", []
@@ -22,19 +24,12 @@ with cluster(shards=4) as (root, nodes), gw(nodes) as g:
         for t in threads:
             t.start()
         time.sleep(0.02)
-        flushed = admin("SCRIPT", "FLUSH")
+        flushed = operator("SCRIPT", "FLUSH")
         time.sleep(0.01)
         stop.append(1)
         for t in threads:
             t.join()
         return flushed == "OK" and any(admin("EVALSHA", sha, 1, k) == i for k in "abc")
 
-    def reshard():
-        for n in 3, 4:
-            time.sleep(3) if CONTROL else tool("reshard", "127.0.0.1:9000", "--shards", n, "--yes")
-
-    mover, outcomes = threading.Thread(target=reshard), []
-    mover.start()
-    while mover.is_alive():
-        outcomes.append(survives(len(outcomes)))
+    outcomes = [survives(i) for i in range(200)]
 end(not any(outcomes), f"the script still ran after {sum(outcomes)} of {len(outcomes)} flushes")
