@@ -192,6 +192,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The side that a recovery left out went on taking writes](bug-abandoned-side-goes-on.md)
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)
 - [A replica was admitted with seconds of work ahead of it](bug-admitted-before-it-has-applied.md)
+- [Another client's refusal answered a repeat](bug-another-clients-refusal-answers-a-repeat.md)
 - [The load tool timed out a few requests at a hand-over on a saturated machine](bug-bench-redirects-to-the-back.md)
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A blocked path stalled a resharding](bug-blocked-path-stalls-a-move.md)
@@ -282,6 +283,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [After a restart of the cluster, a gateway gave up on a shard that had almost loaded](bug-pipeline-refused-by-a-loading-shard.md)
+- [A planned stop and one death took a shard down](bug-planned-stop-loses-its-receipt.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
 - [`recover` made nodes lead by one wrong clock](bug-recover-leads-by-a-disputed-clock.md)

@@ -123,6 +123,23 @@ def test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token(make_cluster):
             assert client.pipeline([("MULTI",), charge, ("EXEC",)])[-1].code == "INDOUBT"
 
 
+def test_a_refusal_that_another_client_got_does_not_answer_a_repeat(make_cluster):
+    cluster = make_cluster(shards=3)
+    gateway, shard = cluster.add_gateway(hold_time=0.5, doubt_time=0.5), cluster.shard_of("a")
+    (requests, first), (fresh, _) = (ways_to_charge(name)["beside a write"] for name in ("old", "new"))
+    with gateway.connect() as client:
+        assert client.pipeline(requests)[-1] == first
+    for node in [*(cluster.replicas(n)[0] for n in range(3) if n != shard), *cluster.replicas(shard)]:
+        node.kill()  # The other shards first, so that they have no replica to lend.
+        wait_until(lambda node=node: node not in [each for n in range(3) for each in cluster.copies(n)])
+    for attempt, code in (fresh, "NOREPLICAS"), (requests, "INDOUBT"):
+        with gateway.connect() as other, gateway.connect() as client:
+            wait_until(lambda: "NOREPLICAS" in str(other.call("SET", "{a}other", 1)), "writes to be refused")
+            # The gateway has now seen the refusal for over its hold-time.
+            assert other.call("SET", "{a}other", 1).code == "NOREPLICAS"
+            assert client.pipeline(attempt)[-1].code == code
+
+
 def test_an_earlier_gateway_still_gets_the_oom_by_which_it_keeps_order(make_cluster):
     node = make_cluster(shards=1, replicas=0, maxmemory="8mb").primary()
     (*queued, run), first = ways_to_charge("old")["beside a write"]

@@ -35,7 +35,7 @@ Command& Call::blank() const {
   const bool publishes = command.has(commands::kPublishes);
   request.publishes = publishes;
   request.runs_others = command.has(commands::kRunsOthers);
-  request.may_only_read = request.has_once = command.keys.inner_at != 0;
+  request.has_once = command.keys.inner_at != 0;
   request.flushes = command.has(commands::kFlushes);
   request.only_if_repeat = only_if_repeat;
   request.tracked = client.tracking && Caches::covers(*this);

@@ -78,7 +78,8 @@ class Request : Command {
   bool in_doubt() const { return trouble.doubt != Doubt::kNone; }
   bool is_cancelling() const { return trouble.doubt == Doubt::kCancelling; }
   bool writes() const { return command().kind == Kind::kWrite; }
-  bool surely_writes() const { return writes() && !may_only_read; }
+  // Only its node can tell whether a ONCE is a repeat, so no other request's refusal may answer it.
+  bool surely_writes() const { return writes() && !may_only_read && !has_once; }
   // A read goes as a write if its reply is to be stored.
   bool goes_as_write() const { return sent_as == Kind::kWrite; }
   bool is_tagged() const { return sent_as != Kind::kRead; }
