@@ -236,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's `SCAN` walked into slots that were closed](bug-gateway-scan-passes-the-gate.md)
 - [Small faults of a gateway](bug-gateway-small-ones.md)
 - [A gateway stayed with the nodes that a recovery had left out](bug-gateway-stays-with-barred-nodes.md)
+- [A gateway undid its own script flush](bug-gateway-undoes-its-own-script-flush.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
 - [A node gave messages up in silence](bug-given-up-messages.md)
 - [Good backups were refused, and a damaged one was not](bug-good-backup-refused.md)
@@ -682,7 +683,6 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [judge-of-spare-feeds](prototypes/judge-of-spare-feeds.patch)
 - [stalled-threads](prototypes/stalled-threads.patch)
 - [stand-in-lanes](prototypes/stand-in-lanes.pml)
-- [flushed-script-stays-flushed](prototypes/flushed-script-stays-flushed.patch)
 - [gateway-dates-a-half-close](prototypes/gateway-dates-a-half-close.patch)
 - [impatient-storm](prototypes/impatient-storm.patch)
 - [staged-slot-within-budget](prototypes/staged-slot-within-budget.patch)
