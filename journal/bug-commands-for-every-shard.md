@@ -35,6 +35,7 @@ A model tester's checked load ran old code 7 times after a `FUNCTION LOAD` had s
 The gateway took the first answer to cover those slots for good. Now every shard of its map must answer for itself.
 
 That costs an `INDOUBT` where a new shard inherits a change that cannot be repeated, such as a `FUNCTION DELETE`, while the command still waits for another shard.
+Two cures were later weighed by reading, and neither was tried. A gateway could count a shard's error as a success if that shard already has the result, but two clients that load one library at once could then both succeed. It could send `REPLACE` to a new shard, but that could silently overwrite another client's later version. Each would trade a true `INDOUBT` for a wrong answer.
 A gateway that has not yet heard of the new shard when the last answer comes could still miss it, which the next section mends.
 
 `test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it` failed without the fix, and the model tester's script passes.

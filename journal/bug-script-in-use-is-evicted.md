@@ -10,6 +10,6 @@
 
 **Cost.** Each `EVALSHA` takes one more lookup, and a node keeps up to 2,048 hashes.
 
-**What stays open.** The list is in the primary's memory. A script can still be evicted after 1,024 others were called by their hashes, or between a change of primary and the script's next call. Its client then gets the `NOSCRIPT` that any eviction brings.
+**What stays open.** The list is in the primary's memory. A script can still be evicted after 1,024 others were called by their hashes. Its client then gets the `NOSCRIPT` that any eviction brings. [A later fix](bug-gateway-trusts-a-former-primary-about-a-script.md) covers a gateway's client after a change of primary.
 
 **Tests.** `test_a_script_in_use_outlasts_a_flood_of_others` and `test_scripts_that_were_once_in_use_are_evicted_in_the_end` fail without the fix.

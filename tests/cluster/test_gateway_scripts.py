@@ -392,6 +392,25 @@ def test_a_script_in_use_outlasts_a_flood_of_others(make_cluster):
         assert [client.call("EVALSHA", sha_of(f"return {n}"), 1, second) for n in (2, 20)] == [2, 20]
 
 
+def test_a_script_that_a_new_primary_has_evicted_is_brought_back(make_cluster):
+    cluster = make_cluster(shards=2)
+    first, second, old = cluster.key(0), cluster.key(1), cluster.primary(1)
+    by_hash = ("EVALSHA", sha_of("return 7"), 1, second)
+    with cluster.add_gateway(hold_time=60).connect(60) as client:
+        assert client.call("EVAL", "return 7", 1, first) == 7 and client.pipeline([by_hash] * 20) == [7] * 20
+        old.kill()
+        assert client.call("SET", second, 1) == "OK"
+        new = wait_until(lambda: (node := cluster.primary(1)) is not old and node, "news of the failover")
+        with new.connect(60) as flooder:
+            for batch in range(200):
+                flooder.pipeline([("EVAL", f"return {n} -- {batch}", 1, second) for n in range(1000)])
+                if flooder.call("SCRIPT", "EXISTS", by_hash[1]) == [0]:
+                    break
+            else:
+                pytest.fail("the script was never evicted")
+        assert [client.call(*by_hash) for _ in range(2)] == [7, 7]
+
+
 def test_scripts_that_were_once_in_use_are_evicted_in_the_end(make_cluster):
     scripts = [f"return {n}" for n in range(12_000)]
     with make_cluster(shards=1, replicas=0).primary().connect() as client:

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
@@ -27,8 +26,13 @@ class ScriptCache {
   // What one user has done with a script.
   struct Use {
     // The shard has said that all its slots have the script, to a question from that time of the cache's.
-    void note_stored(ShardIndex shard, std::uint64_t asked_at) {
-      if (asked_at >= sent_at) stored_at.insert(shard);
+    void note_stored(ShardIndex shard, std::int64_t epoch, std::uint64_t asked_at) {
+      if (asked_at >= sent_at) stored_at[shard] = epoch;
+    }
+    // Only the primary that has said so spares the script from eviction, so its word ends with its epoch.
+    bool is_stored_at(ShardIndex shard, const ShardMap& map) const {
+      const auto found = stored_at.find(shard);
+      return found != stored_at.end() && found->second == map[shard].epoch;
     }
     // It is null once it has had to make room for others.
     const std::string* body() const { return script->body.get(); }
@@ -39,9 +43,9 @@ class ScriptCache {
     bool is_brought = false;    // The gateway answers for taking it to the shards that lack it.
     std::uint64_t edition = 0;  // Of the cache, when that began.
     std::uint64_t sent_at = 0;  // The cache's time when the user last sent the body.
-    absl::flat_hash_set<ShardIndex> stored_at;  // As they have said since then.
-    ShardIndex witness = kNoShard;              // The likeliest to have it.
-    Instant sought_since = kNever;              // While only silent shards may have it.
+    absl::flat_hash_map<ShardIndex, std::int64_t> stored_at;  // In which epoch each has said so since.
+    ShardIndex witness = kNoShard;                            // The likeliest to have it.
+    Instant sought_since = kNever;                            // While only silent shards may have it.
   };
 
   // Each result lasts until the next call. It is null for a script that is too large, or unknown.

@@ -56,6 +56,7 @@ bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) 
     return false;
   }
   std::vector<Command*> requests;
+  std::vector<std::int64_t> epochs;
   for (const ShardIndex shard : shards) {
     requests.push_back(
         call.parts.dialler.level >= kFourthProtocolLevel
@@ -63,6 +64,7 @@ bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) 
             : &call.aside(shard, {"SCRIPT", "EXISTS", use.sha}));
     requests.back()->hasty_wait = kLongestScriptCheck;
     check.asked.push_back(shard);
+    epochs.push_back(call.parts.map[shard].epoch);
   }
   // Older nodes do not answer a user who lacks SCRIPT EXISTS, whose scripts must go on working.
   const bool trusts_denial = call.parts.dialler.level < kFourthProtocolLevel;
@@ -77,7 +79,7 @@ bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) 
       if (!has_it) continue;
       known->witness = shards[i];
       if (!cache.has_flushed_since(check.mark)) known->sought_since = kNever;
-      if (parts[i] == "*2\r\n:1\r\n:1\r\n") known->note_stored(shards[i], asked_at);
+      if (parts[i] == "*2\r\n:1\r\n:1\r\n") known->note_stored(shards[i], epochs[i], asked_at);
     }
   });
   return false;
@@ -126,7 +128,7 @@ ScriptCall find_script(Call& call) {
   const bool knows_shard = transaction == nullptr || call.slot != kNoSlot;
   const bool is_queued = transaction != nullptr && transaction->evaluated.contains(std::string(use->sha));
   const bool goes_as_eval = is_queued ? use->body() != nullptr
-                                      : !(knows_shard && use->stored_at.contains(call.shard())) &&
+                                      : !(knows_shard && use->is_stored_at(call.shard(), call.parts.map)) &&
                                             is_at_some_shard(call, *use, inner[0]) && has_body(call, *use);
   if (!goes_as_eval) return script;
   script.as_eval.assign(call.args.begin(), call.args.end());
