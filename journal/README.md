@@ -236,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's `SCAN` walked into slots that were closed](bug-gateway-scan-passes-the-gate.md)
 - [Small faults of a gateway](bug-gateway-small-ones.md)
 - [A gateway stayed with the nodes that a recovery had left out](bug-gateway-stays-with-barred-nodes.md)
+- [A gateway trusted a former primary about a script](bug-gateway-trusts-a-former-primary-about-a-script.md)
 - [A gateway undid its own script flush](bug-gateway-undoes-its-own-script-flush.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
 - [A node gave messages up in silence](bug-given-up-messages.md)
@@ -284,7 +285,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [After a restart of the cluster, a gateway gave up on a shard that had almost loaded](bug-pipeline-refused-by-a-loading-shard.md)
-- [A planned stop and one death took a shard down](bug-planned-stop-loses-its-receipt.md)
+- [A planned stop and one death take a shard down](bug-planned-stop-loses-its-receipt.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
 - [`recover` made nodes lead by one wrong clock](bug-recover-leads-by-a-disputed-clock.md)

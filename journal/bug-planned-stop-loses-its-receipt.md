@@ -1,15 +1,15 @@
-# A planned stop and one death took a shard down
+# A planned stop and one death take a shard down
 
-**Found by** a model tester, as a lead, and then reproduced 4 times of 4. Release 0.3.0 has it too.
+**Found by** a model tester, as a lead, and then reproduced 4 times of 4. Release 0.3.0 has it too. It is open.
 
-**How it showed.** In a cluster of three nodes, one node got SIGTERM, another died, and the first was started again. The shard then waited for the dead node, though its primary had never stopped. With `kill -9` in place of SIGTERM, the shard served.
+**How it shows.** In a cluster of three nodes, one node gets SIGTERM, another dies, and the first is started again. The shard then waits for the dead node, though its primary never stopped. With `kill -9` in place of SIGTERM, the shard serves.
 
-**Cause.** A clean stop removed the voter's receipt unless another seat had already failed. The restarted voter then did not count, the renewal was cold (R1), and R5 ended the primary's copy.
+**Cause.** A clean stop removes the voter's receipt unless another seat has already failed. The restarted voter then does not count, the renewal is cold (R1), and R5 ends the primary's copy.
 
-**Fix.** A voter keeps its receipt at a planned stop. The rule of safety is unchanged: that voter now returns as it does after `kill -9`, which `roll.pml` models with `RECEIPTS`.
+**What failed.** A voter kept its receipt at every planned stop. That ended the outage, in a story and on real processes, and it was undone, because a model tester then lost a write 3 times of 3.
+All nodes got SIGTERM, their disks were snapshotted, and the disks ran on other hosts. Two snapshots were later put back on the first hosts, whose receipts still matched them, so nobody waited for the intact third node.
 
-**Cost.** A voter that gets SIGTERM leaves one small file in its `ring-folder`. If its folder runs on another machine and comes back, its votes count as an older folder's until it is seated again.
+**The same loss after `kill -9`** is older, and is open too. The first hosts hold just what they would hold if all three nodes had been killed there and one had not returned, and in that case the shard is promised to serve. So a fix would have to give up that promise.
+A stale receipt also makes a current folder that has moved away and back count as an older one, which loses nothing.
 
-**Limit.** A reboot leaves no receipt, so the shard then still waits for the dead node. That node and a later state of the rebooted one may have gone on without the primary.
-
-**Tests.** `OlderFolders.AVoterThatWasStoppedOnPurposeCountsWhenAnotherDiesMeanwhile` and `test_a_node_that_was_stopped_on_purpose_returns_after_another_has_died` failed first.
+**Tests.** In `tests/known/bugs/`: `restarted_replica_takes_a_live_primary_down.py` and `receipt_vouches_for_an_old_snapshot_after_a_move.py`.

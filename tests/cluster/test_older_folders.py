@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import signal
 import time
 
 import pytest
@@ -79,19 +78,6 @@ def test_a_clean_stop_of_every_node_needs_no_operator(make_cluster, replicas, ac
     cluster.stop()
     cluster.start()
     assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
-
-
-@pytest.mark.parametrize("stopped", [0, 1], ids=["primary", "replica"])
-def test_a_node_that_was_stopped_on_purpose_returns_after_another_has_died(make_cluster, stopped):
-    cluster = make_cluster(shards=1)
-    first = cluster.copies()[stopped]
-    first.signal(signal.SIGTERM)
-    assert first.wait_down() == 0
-    set_all(cluster, ["key"], "before")
-    next(node for node in cluster.replicas() if node is not first).kill()
-    first.start()
-    wait_until(lambda: first in cluster.copies(), "the node to be in sync again")
-    assert cluster.call("SET", "key", "after", "GET") == "before"
 
 
 def test_after_a_kill_of_every_node_a_lost_replica_needs_no_operator(make_cluster):

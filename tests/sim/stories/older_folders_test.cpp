@@ -519,18 +519,6 @@ FOLDER_STORY(OlderFolders, AReceiptLetsTwoOfThreeVotersGoOnWhenOneRestarts) {
   }
 }
 
-FOLDER_STORY(OlderFolders, AVoterThatWasStoppedOnPurposeCountsWhenAnotherDiesMeanwhile) {
-  Story story({.shards = 1});
-  const Nodes copies = story.copies(0);
-  story.process(copies[1])->stop(true);
-  story.run_until([&] { return story.process(copies[1]) == nullptr; }, 30s);
-  story.run_for(1s);
-  story.kill(copies[2]);
-  story.run_for(1s);
-  story.start(copies[1]);
-  EXPECT_LT(story.outage(), 10);
-}
-
 // The first claim is accepted unbeknown to its proposer, and the later ones are lost.
 FOLDER_STORY(OlderFolders, ACrashLoopOfCandidatesForgetsNoClaim) {
   Story story({.shards = 5});
