@@ -15,5 +15,5 @@ The harness now has one set of settings, `PATIENT`, for tests that need a shard 
 `test_a_pipeline_that_begins_with_unheld_replies_is_answered_in_one_piece` allowed 24 splits in 499, for turns that end after 0.5 ms. That count measured the machine:
 under ThreadSanitizer on busy cores, 60 runs had 19 to 50 splits, and no first piece came within 1.6 ms.
 
-The test now allows no split whose first piece came within 0.5 ms, and under 250 of any kind. So it is stricter where no turn can have ended, and looser where one can.
+The test now allows no split whose first piece came within 0.5 ms, in any build. The old limit of 25 splits of any kind stays, but it is 250 under ThreadSanitizer. A second model checked both changes, and asked for that old limit.
 A build without `begin_pipeline` had 494 to 499 splits, of which 231 to 394 came within 0.5 ms, in each of 60 runs.
