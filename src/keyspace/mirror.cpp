@@ -49,12 +49,12 @@ Mirror::Taken Mirror::stage(const feed::Batch& batch, const Address& sender) {
   for (const feed::Run& run : batch.runs) staged_.entries += run.entries;
   if (!batch.cursor) {
     if (staged_.slots.size() == 1) {
-      if (staged_.entries.size() <= limits_.most_bytes_of_one_slot) return Taken::kWell;
+      if (staged_.entries.size() <= std::min(limits_.most_bytes_of_one_slot, room_)) return Taken::kWell;
       oversized_ = oversized_ | staged_.slots;
       resting_ = resting_ | staged_.slots;
       return Taken::kSlotTooLarge;
     }
-    if (staged_.entries.size() <= limits_.most_bytes) return Taken::kWell;
+    if (staged_.entries.size() <= std::min(limits_.most_bytes, room_)) return Taken::kWell;
     most_staged_slots_ = staged_.slots.size() / 2;
     return Taken::kTooLarge;
   }
@@ -66,7 +66,7 @@ Mirror::Taken Mirror::stage(const feed::Batch& batch, const Address& sender) {
     halting_ = kept;
     return Taken::kWell;
   }
-  if (whole.entries.size() < limits_.usual_bytes / 2)
+  if (whole.entries.size() < std::min(limits_.usual_bytes, room_) / 2)
     most_staged_slots_ = std::min(2 * most_staged_slots_, kMostStagedSlots);
   return apply(batch, whole.entries, true, sender);
 }

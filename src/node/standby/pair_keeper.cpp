@@ -408,7 +408,9 @@ std::optional<Summary> PairKeeper::summary() const {
     summary.problem =
         "has halted, since its source was recovered and may lack confirmed writes; see quorate standby";
   } else if (follower_ && !follower_->mirror().oversized().empty()) {
-    summary.problem = "cannot copy a slot of over 1 GiB again by itself; run quorate standby";
+    summary.problem =
+        "cannot copy a slot again by itself, since it is over 1 GiB or too large for its free memory; run "
+        "quorate standby";
   } else if (!standing_by_.empty() && !has_room()) {
     summary.problem =
         "has paused following its source, since it is over maxmemory, or short of memory or disk";

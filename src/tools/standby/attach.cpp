@@ -180,14 +180,12 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
   bool is_saved = turns || resumes;
   await_catch_up(standby, source, [&](const Survey& stuck) {
     if (!stuck.functions.where(std::logical_not()).empty())
-      throw std::runtime_error(
-          fmt::format("upgrade the nodes of {} to copy a slot of over 1 GiB again", name));
+      throw std::runtime_error(fmt::format("upgrade the nodes of {} to copy so large a slot again", name));
     if (!std::exchange(is_saved, true)) {
-      confirm(
-          fmt::format("Slots {0:.200} hold over 1 GiB each, so {1} cannot keep their old state while it "
-                      "copies them. This "
-                      "saves its data in {2}. It then cannot be promoted until those slots are copied.",
-                      stuck.oversized.text(), name, folder.string()));
+      confirm(fmt::format(
+          "Slots {0:.200} are so large that {1} cannot keep their old state while it copies them. This "
+          "saves its data in {2}. It then cannot be promoted until those slots are copied.",
+          stuck.oversized.text(), name, folder.string()));
       set_aside_standby(standby, stuck, folder);
     }
     // The standby must stay promotable if its source has been lost meanwhile.

@@ -274,6 +274,31 @@ TEST(StagedCopy, OfAnOversizedSlotHoldsUpNoOther) {
   EXPECT_EQ(pair.standby.digest(large), pair.source.digest(large));
 }
 
+TEST(StagedCopy, KeepsWithinTheRoomThatTheNodeHasNow) {
+  Pair pair;
+  for (int number = 0; number < 200; ++number) pair.write(std::to_string(number), std::string(1000, 'x'));
+  ASSERT_EQ(pair.deliver(pair.write("large", "old")), Mirror::Taken::kWell);
+  const Slot large = key_slot("large");
+  const std::uint64_t old = pair.standby.digest(large);
+  pair.write("large", std::string(10'000, 'x'));
+  pair.mirror->set_room(3000);
+  pair.mirror->lost(SlotSet::all());
+  std::size_t keys = pair.standby.counts().keys;
+  ASSERT_TRUE(pair.serve_copies([&] {
+    const std::size_t before = std::exchange(keys, pair.standby.counts().keys);
+    EXPECT_LE(keys, before + 3);
+  }));
+  EXPECT_EQ(pair.mirror->oversized(), SlotSet(large, large));
+  for (Slot slot = 0; slot < kSlotCount; ++slot)
+    ASSERT_EQ(pair.standby.digest(slot), slot == large ? old : pair.source.digest(slot));
+
+  pair.mirror->set_room(20'000);
+  pair.mirror->retry_oversized();
+  ASSERT_TRUE(pair.serve_copies());
+  EXPECT_TRUE(pair.mirror->oversized().empty());
+  EXPECT_EQ(pair.standby.digest(large), pair.source.digest(large));
+}
+
 TEST(StagedCopy, IsHalvedUntilItFits) {
   Pair pair({.most_bytes = 3000});
   for (int number = 0; number < 200; ++number) pair.write(std::to_string(number), std::string(1000, 'x'));
