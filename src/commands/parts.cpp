@@ -254,10 +254,14 @@ void Executor::Parts::key_changed(Slot slot, std::string_view key) {
 void Executor::Parts::effect_added(Slot slot, std::string_view key, keyspace::EffectCode code) {
   if (slot == kLibrarySlot) return;
   notifier.effect_added(key, code);
-  if (fails_watches(code)) transactions.key_changed(key);
+  using enum keyspace::Keyspace::Cause;
+  if (db.cause() == kKeyExpiry || db.cause() == kFieldExpiry) {
+    transactions.key_expired(key);
+  } else if (fails_watches(code)) {
+    transactions.key_changed(key);
+  }
   // key_changed() would not do: it skips a second write, though a transaction may have read between the two.
-  if (tracker.active())
-    tracker.key_changed(key, db.cause() == keyspace::Keyspace::Cause::kCommand ? current.session : nullptr);
+  if (tracker.active()) tracker.key_changed(key, db.cause() == kCommand ? current.session : nullptr);
 }
 
 void Executor::Parts::slot_dropping(Slot slot) {

@@ -54,13 +54,13 @@ void Transactions::end(Session& session) {
   if (small && spare_.size() < kMaxSpares) spare_.push_back(std::move(ended));
 }
 
-void Transactions::watch(Session& session, Slot slot, std::string_view key) {
+void Transactions::watch(Session& session, Slot slot, std::string_view key, bool was_due) {
   constexpr std::size_t kOverhead = 128;
   Transaction& transaction = of(session);
   Watchers& watchers = watched_[key];
-  if (std::ranges::count(watchers.transactions, &transaction) != 0) return;
+  if (std::ranges::count(watchers.transactions, &transaction, &Watcher::transaction) != 0) return;
   watchers.slot = slot;
-  watchers.transactions.push_back(&transaction);
+  watchers.transactions.push_back({&transaction, was_due});
   watching_clients_ += transaction.watches.empty() ? 1 : 0;
   transaction.watches.push_back({slot, std::string(key)});
   transaction.watch_bytes += 2 * key.size() + kOverhead;
@@ -72,7 +72,7 @@ void Transactions::unwatch(Session& session) {
   for (const Transaction::Watch& watch : transaction->watches) {
     const auto found = watched_.find(watch.key);
     auto& others = found->second.transactions;
-    others.erase(std::ranges::find(others, transaction));
+    others.erase(std::ranges::find(others, transaction, &Watcher::transaction));
     if (others.empty()) watched_.erase(found);
   }
   watching_clients_ -= transaction->watches.empty() ? 0 : 1;
@@ -82,13 +82,21 @@ void Transactions::unwatch(Session& session) {
 }
 
 void Transactions::Watchers::fail() const {
-  for (Transaction* transaction : transactions) transaction->watch_failed = true;
+  for (const Watcher& watcher : transactions) watcher.transaction->watch_failed = true;
 }
 
 void Transactions::key_changed(std::string_view key) {
   versions.key_changed(key);
   if (watched_.empty()) return;
   if (const auto found = watched_.find(key); found != watched_.end()) found->second.fail();
+}
+
+void Transactions::key_expired(std::string_view key) {
+  if (!versions.was_due(key)) versions.key_changed(key);
+  const auto found = watched_.find(key);
+  if (found == watched_.end()) return;
+  for (const Watcher& watcher : found->second.transactions)
+    watcher.transaction->watch_failed |= !watcher.was_due;
 }
 
 void Transactions::keys_dropping(const keyspace::Keyspace& db) {

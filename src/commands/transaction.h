@@ -56,9 +56,12 @@ class Transactions {
   void end(Session& session);
   static void end_multi(Session& session);  // Its watches stay.
 
-  void watch(Session& session, Slot slot, std::string_view key);
+  // `was_due` says that the key has expired but is still stored, as at a standby. Its expiry is then no
+  // change.
+  void watch(Session& session, Slot slot, std::string_view key, bool was_due);
   void unwatch(Session& session);
   void key_changed(std::string_view key);
+  void key_expired(std::string_view key);
   void keys_dropping(const keyspace::Keyspace& db);
   void fail_watches_in(SlotTest chosen);
 
@@ -70,9 +73,13 @@ class Transactions {
   WatchVersions versions;
 
  private:
+  struct Watcher {
+    Transaction* transaction;
+    bool was_due;
+  };
   struct Watchers {
     Slot slot = 0;
-    absl::InlinedVector<Transaction*, 2> transactions;
+    absl::InlinedVector<Watcher, 1> transactions;
 
     void fail() const;
   };

@@ -33,6 +33,14 @@ void refine_watch(Executor& executor, const Session& /*session*/, Args args, Nee
   }
 }
 
+// Deletes a key that has expired. Returns whether it will be put back, since the request reads a standby.
+bool expire_before_watch(Call& call, std::string_view key) {
+  const keyspace::Item* const item = call.db.peek(call.slot, key);
+  if (item == nullptr || !call.db.is_due(*item)) return false;
+  call.db.find(key);
+  return call.executor.parts().current.only_looks;
+}
+
 void watch(Call& call) {
   Executor::Parts& parts = call.executor.parts();
   Transaction& transaction = parts.transactions.of(call.session);
@@ -41,8 +49,7 @@ void watch(Call& call) {
     return call.fail("ERR too many watched keys");
   }
   for (const std::string_view key : call.args.subspan(1)) {
-    if (has_expired(parts, call.slot, key)) call.db.find(key);
-    parts.transactions.watch(call.session, call.slot, key);
+    parts.transactions.watch(call.session, call.slot, key, expire_before_watch(call, key));
   }
   parts.listen();
   call.reply.ok();
@@ -67,8 +74,7 @@ void watch_by_version(Call& call) {
   if (!may_watch(call, call.args.subspan(1))) return;
   Executor::Parts& parts = call.executor.parts();
   for (const std::string_view key : call.args.subspan(2)) {
-    if (has_expired(parts, call.slot, key)) call.db.find(key);
-    parts.transactions.versions.watch(call.slot, key, parts.now);
+    parts.transactions.versions.watch(call.slot, key, parts.now, expire_before_watch(call, key));
   }
   parts.listen();
   call.reply.bulk(parts.transactions.versions.version());
@@ -83,7 +89,7 @@ void present_version(Call& call) {
   transaction.watch_failed |= transaction.bytes() > parts.options.max_transaction_bytes;
   for (const std::string_view key : call.args.subspan(3)) {
     if (transaction.watch_failed && !transaction.watches.empty()) break;
-    parts.transactions.watch(call.session, call.slot, key);
+    parts.transactions.watch(call.session, call.slot, key, parts.transactions.versions.was_due(key));
     transaction.watch_failed |= !parts.transactions.versions.unchanged_since(call[2], key);
   }
   call.reply.ok();

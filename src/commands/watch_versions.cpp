@@ -7,11 +7,13 @@
 
 namespace quorate::commands {
 
-void WatchVersions::watch(Slot slot, std::string_view key, Instant now) {
+void WatchVersions::watch(Slot slot, std::string_view key, Instant now, bool was_due) {
+  if (const Listing* listing = listing_of(key); listing != nullptr && listing->was_due != was_due)
+    forget(key);
   if (generations_[0].contains(key)) return;
   const auto old = generations_[1].extract(key);
   if (young_bytes_ >= kBytes) start_generation(now);
-  generations_[0].try_emplace(key, old ? old.mapped() : Listing{next_, slot});
+  generations_[0].try_emplace(key, old ? old.mapped() : Listing{next_, slot, was_due});
   young_bytes_ += cost_of(key);
   ages_at_ = std::min(ages_at_, now + kLife);
 }
@@ -25,11 +27,20 @@ std::string WatchVersions::version() {
 
 bool WatchVersions::unchanged_since(std::string_view version, std::string_view key) const {
   if (version.size() != 2 * sizeof next_ || load<std::uint64_t>(version.data()) != run_) return false;
+  const Listing* const listing = listing_of(key);
+  return listing != nullptr && listing->since <= load<std::uint64_t>(version.data() + sizeof run_);
+}
+
+bool WatchVersions::was_due(std::string_view key) const {
+  const Listing* const listing = listing_of(key);
+  return listing != nullptr && listing->was_due;
+}
+
+const WatchVersions::Listing* WatchVersions::listing_of(std::string_view key) const {
   for (const StringMap<Listing>& keys : generations_) {
-    if (const auto listed = keys.find(key); listed != keys.end())
-      return listed->second.since <= load<std::uint64_t>(version.data() + sizeof run_);
+    if (const auto listed = keys.find(key); listed != keys.end()) return &listed->second;
   }
-  return false;
+  return nullptr;
 }
 
 void WatchVersions::forget(std::string_view key) {
@@ -46,6 +57,7 @@ void WatchVersions::end_undo(bool undone) {
   const auto forgotten = std::exchange(undo_, std::nullopt);
   if (!undone || !forgotten) return;
   for (const auto& [key, listing] : *forgotten) {
+    if (listing_of(key) != nullptr) continue;  // The request has watched it anew.
     generations_[0].try_emplace(key, listing);
     young_bytes_ += cost_of(key);
   }

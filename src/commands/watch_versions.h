@@ -28,7 +28,9 @@ class WatchVersions {
   // `run` must differ from that of every other node and run.
   explicit WatchVersions(std::uint64_t run) : run_(run) {}
 
-  void watch(Slot slot, std::string_view key, Instant now);
+  // `was_due` is as for Transactions::watch.
+  void watch(Slot slot, std::string_view key, Instant now, bool was_due = false);
+  bool was_due(std::string_view key) const;
   // Covers all that are watched so far.
   std::string version();
   bool unchanged_since(std::string_view version, std::string_view key) const;
@@ -60,9 +62,11 @@ class WatchVersions {
   struct Listing {
     std::uint64_t since;
     Slot slot;
+    bool was_due;
   };
 
   static std::size_t cost_of(std::string_view key) { return key.size() + 96; }
+  const Listing* listing_of(std::string_view key) const;
   void forget(std::string_view key);
   void start_generation(Instant now);
 

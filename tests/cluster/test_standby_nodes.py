@@ -1,5 +1,6 @@
 """What a standby's nodes do about recoveries, watched keys, blocked readers and a lack of memory."""
 
+import contextlib
 import time
 
 import pytest
@@ -227,3 +228,34 @@ def test_no_listing_shows_a_hash_whose_fields_are_all_due(make_cluster):
     assert stale(node, "KEYS", "*") == stale(node, "SCAN", 0, "COUNT", 100_000)[1] == ["some"]
     assert {stale(node, "RANDOMKEY") for _ in range(30)} == {"some"}
     assert stale(node, "DBSIZE") == 2 and int(node.info()["evicted_keys"]) == 0
+
+
+@pytest.mark.parametrize("through_gateway", [False, True])
+def test_an_expiry_fails_only_the_watches_from_before_it(make_cluster, through_gateway):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    server = standby.add_gateway() if through_gateway else standby.primary()
+    confirm(source, "SET", "copied", 1)
+    with source.primary().connect(timeout=90) as writer:
+        writes = [("SET", "text", 1, "EX", 10), ("HSETEX", "hash", "EX", 10, "FIELDS", 1, "due", 1)]
+        assert writer.pipeline([*writes, ("SET", "last", 1, "EX", 10), ("WAITSTANDBY", FOREVER)])[-1] == 1
+    source.kill()
+    with contextlib.ExitStack() as stack:
+
+        def watch(key):
+            client = stack.enter_context(server.connect())
+            assert client.pipeline([("STALEREADS",), ("WATCH", key)]) == ["OK", "OK"]
+            return client
+
+        def run(client, key):
+            return client.pipeline([("MULTI",), ("EXISTS", key), ("EXEC",)])[-1]
+
+        early = {key: (watch(key), watch(key)) for key in ("text", "hash")}
+        assert stale(standby.primary(), "EXISTS", "text") == 1
+        wait_until(lambda: stale(standby.primary(), "EXISTS", "last") == 0, "the deadline")
+        for key, (first, second) in early.items():
+            assert run(first, key) is None
+            late = [watch(key), watch(key)]
+            assert stale(standby.primary(), "EXISTS", key) == 0
+            assert run(second, key) is None
+            assert [run(client, key) for client in late] == [[0], [0]]

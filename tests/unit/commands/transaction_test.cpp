@@ -1,5 +1,7 @@
 #include "base/entry.h"
+#include "commands/parts.h"
 #include "commands/watch_versions.h"
+#include "keyspace/strings.h"
 #include "unit/commands/fixture.h"
 
 namespace quorate::commands {
@@ -145,6 +147,70 @@ TEST_F(VersionTest, CountsOnlyInTheRunThatGaveIt) {
   version[0] ^= 1;
   EXPECT_FALSE(holds(version));
 }
+
+// The parameter says whether the watches are a gateway's.
+class StandbyWatchTest : public CommandTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  using Watch = std::function<bool()>;  // Runs a transaction, and returns whether the watch held.
+
+  void SetUp() override {
+    run("set text 1 px 100");
+    run("hsetex hash px 100 fields 1 due 1");
+    keyspace::Pairings pairings;
+    pairings.change(SlotSet::all(),
+                    [](keyspace::Pairing& slot) { slot.role = keyspace::Pairing::Role::kStandby; });
+    std::string entries;
+    keyspace::describe(pairings, entries);
+    ASSERT_TRUE(db.apply(entries) && follower.apply(entries) && db.is_passive());
+  }
+  Client& reader() {
+    Client& made = client();
+    made.stale_reads = true;
+    return made;
+  }
+  Watch watch(const std::string& key) {
+    Client& own = reader();
+    const std::string version =
+        own.reply_to(GetParam() ? Words{"gateway", "watch", key} : Words{"watch", key}).text;
+    advance(1);
+    return [&own, key, version] {
+      own.run("multi");
+      own.run_args({"exists", key});
+      if (GetParam()) own.run_args({"gateway", "since", version, key});
+      return own.run("exec") != "nil";
+    };
+  }
+
+ private:
+  using Words = std::vector<std::string>;
+};
+
+TEST_P(StandbyWatchTest, AnExpiryFailsOnlyTheWatchesFromBeforeIt) {
+  const std::array early{watch("text"), watch("text"), watch("hash"), watch("hash")};
+  advance(101);
+  EXPECT_FALSE(early[0]());
+  EXPECT_FALSE(early[2]());
+  const std::array late{watch("text"), watch("text"), watch("hash"), watch("hash")};
+  for (const char* key : {"text", "hash"}) EXPECT_EQ(reader().run_args({"exists", key}), "0");
+  EXPECT_FALSE(early[1]());
+  EXPECT_FALSE(early[3]());
+  for (const Watch& holds : late) EXPECT_TRUE(holds());
+  EXPECT_EQ(db.counts().keys, 2);
+}
+
+TEST_P(StandbyWatchTest, AWriteOfTheSourceFailsAWatchOfAnExpiredKey) {
+  advance(101);
+  const Watch holds = watch("text");
+  keyspace::Keyspace source;
+  source.begin(key_slot("text"), 0);
+  keyspace::set_string(source, "text", "1");
+  const std::string entries(source.end());
+  ASSERT_TRUE(db.apply(entries) && follower.apply(entries));
+  executor.parts().entries_applied(entries);
+  EXPECT_FALSE(holds());
+}
+
+INSTANTIATE_TEST_SUITE_P(ByVersion, StandbyWatchTest, ::testing::Bool());
 
 TEST(WatchVersions, ForgetOldKeysAndStayBounded) {
   WatchVersions versions(1);
