@@ -33,6 +33,7 @@ from audit_wire import Client, Failure, slot_of
 
 SHA = hashlib.sha1(SCRIPT.encode()).hexdigest()
 ONCE_MS = 86_400_000  # longer than any step of a clock
+MAY_BE_A_REPEAT = "INDOUBT It may have run before under ONCE. This attempt got: "
 LEASE_MS = 400
 QUEUES = ("queue", "gateway-queue")
 
@@ -54,12 +55,23 @@ class Op:
     turn: tuple | None = None  # its pipeline's two marks, and its place there
     holds_up_others: bool = False  # a request for other shards is behind it in its pipeline
     era: int = 0  # of a lease
+    first_once: bool = False  # it is one send under ONCE, with a token that is new
 
 
 def outcome_of(reply):
     if not isinstance(reply, Failure):
         return "ok"
     return "refused" if reply.refused else "unknown" if reply.startswith("INDOUBT") else "odd"
+
+
+def as_first_send(reply):
+    """No server can tell a first ONCE from a repeat while its shard is away, but its client can.
+
+    So the TRYAGAIN inside that INDOUBT is judged like any other: it may not come early, and nothing may have run.
+    """
+    if isinstance(reply, Failure) and reply.startswith(f"{MAY_BE_A_REPEAT}TRYAGAIN"):
+        return Failure(reply.removeprefix(MAY_BE_A_REPEAT))
+    return reply
 
 
 def under_once(op, command):
@@ -201,7 +213,8 @@ class Load:
     def _finish(self, op, node, replies, index=-1):
         op.end, op.node = time.monotonic(), node
         if replies:
-            op.reply, op.outcome = replies[index], outcome_of(replies[index])
+            op.reply = as_first_send(replies[index]) if op.first_once else replies[index]
+            op.outcome = outcome_of(op.reply)
         if op.outcome == "ok" and op.token:
             for key in (op.tag, (op.tag, node)):
                 self.last_write[key] = max(op.start, self.last_write.get(key, 0))
@@ -255,6 +268,7 @@ class Load:
         call = rng.choice([("EVALSHA", SHA), ("FCALL", "audit")])
         script = as_script(tag, call, steps)
         body = {"script": [script], "once": [under_once(op, script)]}.get(way, tagged(tag, steps))
+        op.first_once = way == "once"
         done = self._transact(client, op, body)
         if way == "once":
             self.onces.append((op, body[0], [op.size + 1, *op.reply] if done else None))

@@ -12,7 +12,7 @@ import time
 from collections import Counter, namedtuple
 
 from audit_judge import check_order
-from audit_wire import Link
+from audit_wire import Failure, Link
 
 Heard = namedtuple("Heard", "time listener at_node what token")
 
@@ -55,6 +55,8 @@ class Listeners:
                             pass
                         case ["pmessage", _, channel, what]:
                             token = channel.rsplit(":", 1)[1]
+                        case Failure() as refusal if refusal.startswith("STANDBY"):
+                            break  # It subscribes again, until its cluster serves.
                         case _:
                             continue
                     self.heard.append(Heard(time.monotonic(), address, address in self.nodes, what, token))

@@ -46,6 +46,7 @@ class PairedTraffic(WideTraffic):
         op = self._begin(tag, "list", True)
         write = ("RPUSH", f"{{{tag}}}list", op.token)
         request = rng.choice([write, under_once(op, write)])
+        op.first_once = request != write
         if self._finish(op, client.label, client.send([request])):
             if request != write:
                 client.close()

@@ -7,7 +7,7 @@ import random
 from audit_gateway_judge import check_gateway_errors
 from audit_gray_faults import check_frozen
 from audit_judge import check_scan, check_turns, judge
-from audit_load import Op
+from audit_load import MAY_BE_A_REPEAT, Op, as_first_send
 from audit_messages import Heard, check_messages
 from audit_nodes import Nodes, tool, wait_for
 from audit_queue import check_queue
@@ -86,6 +86,13 @@ def test_a_gateway_may_give_only_the_errors_that_the_manual_lists():
     assert verdict("TRYAGAIN", 10, stops=restart, linked=0)
     assert verdict("TRYAGAIN", 50, always)
     assert verdict("MOVED 1 a:1", 5, always) and verdict(None, 1, always, [(1.5, 3, "h")])
+
+
+def test_only_the_refusal_of_a_first_once_is_taken_out_of_its_doubt():
+    refused = as_first_send(Failure(f"{MAY_BE_A_REPEAT}TRYAGAIN shard 2 is down"))
+    assert refused == "TRYAGAIN shard 2 is down" and refused.refused
+    for reply in f"{MAY_BE_A_REPEAT}STANDBY", "INDOUBT The command may or may not have run. TRYAGAIN":
+        assert as_first_send(Failure(reply)) == reply
 
 
 def test_a_pipeline_out_of_order_is_noticed():
