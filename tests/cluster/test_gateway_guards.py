@@ -91,6 +91,24 @@ def test_a_withdrawn_repeat_under_once_is_not_said_never_to_have_run(make_cluste
     assert answer.code == "INDOUBT" and "2 primaries failed" in answer
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("once", [(), ("ONCE", "{k}token", 600_000)], ids=["plain", "once"])
+@pytest.mark.parametrize("behind", [["message"], ["write"], ["write", "message"]], ids="-".join)
+def test_nothing_that_is_pipelined_behind_a_withdrawn_write_takes_effect(make_cluster, once, behind):
+    cluster = make_cluster(spares=3, script_time="20s")
+    gateway = cluster.add_gateway(doubt_time=60, hold_time=60)
+    fatal = (*once, "EVAL", "redis.log(redis.LOG_WARNING, 'fatal') while true do end", 1, "k")
+    later = {"message": ("PUBLISH", "news", "written"), "write": ("APPEND", "k", "+later")}
+    with gateway.connect(60) as client:
+        assert client.call("SET", "k", "old") == "OK"
+        client.send(fatal, *(later[each] for each in behind))
+        kill_two_primaries_in_the_script(cluster)
+        assert "2 primaries failed" in client.read()
+        for each in behind:
+            assert str(client.read()).startswith("TRYAGAIN An earlier"), each
+        assert client.call("GET", "k") == "old" and client.call(*later["write"]) == 9
+
+
 class Garbler(threading.Thread):
     """A node whose answer to GET has bytes to spare, and which answers STRLEN with the length of the key."""
 

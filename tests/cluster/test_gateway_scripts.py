@@ -456,6 +456,20 @@ def test_a_call_that_was_queued_before_a_flush_brings_no_script_back(make_cluste
         assert "NOSCRIPT" in str(client.call("EXEC")) and client.call(*by_hash).code == "NOSCRIPT"
 
 
+def test_a_flush_before_its_exec_does_not_say_that_a_repeat_never_ran(make_cluster):
+    gateway = make_cluster(shards=2, replicas=0).add_gateway()
+    charge = ("ONCE", "{r}token", 600_000, "INCRBY", "{r}paid", 250)
+    queue = [("MULTI",), charge, ("EVALSHA", sha_of("return 7"), 0)]
+    with gateway.connect() as client:
+        assert client.call("EVAL", "return 7", 0) == 7
+        assert client.pipeline([*queue, ("EXEC",)])[-1] == [250, 7]
+        assert client.pipeline(queue) == ["OK", "QUEUED", "QUEUED"]
+        assert gateway.call("SCRIPT", "FLUSH") == "OK"
+        answer = client.call("EXEC")
+        assert answer.code == "INDOUBT" and "NOSCRIPT" in answer
+        assert client.call(*queue[-1]).code == "NOSCRIPT" and client.call("GET", "{r}paid") == "250"
+
+
 def log_in_apart(cluster, client):
     """Another user's requests take other links."""
     cluster.run("user", cluster.address, "operator", "on nopass ~* +@all")

@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
@@ -142,6 +143,44 @@ def test_a_standbys_gateway_answers_a_repeat_at_once(make_cluster):
     with standby.add_gateway(doubt_time=60, hold_time=60).connect(timeout=20) as client:
         reply = client.call(*write)
     assert reply.code == standby.primary().call(*write).code and "not the source" in str(reply)
+
+
+@pytest.mark.parametrize("kind", ["write", "once", "transaction"])
+def test_a_promotion_does_not_split_a_pipeline_at_a_gateway(make_cluster, kind):
+    east, west = make_cluster(shards=1), make_cluster(shards=1)
+    attach(west, east)
+    gateways = {side: side.add_gateway(hold_time=60) for side in (east, west)}
+    for turn, side in enumerate([west, east, west]):
+        key, batch, writes = f"log{turn}", [], []
+        for n in range(100):
+            write = ("RPUSH", key, n)
+            if kind == "once":
+                write = ("ONCE", f"{{{key}}}{n}", 600_000, *write)
+            batch += [("MULTI",), write, ("EXEC",)] if kind == "transaction" else [write]
+            writes.append(len(batch) - 1)
+            # A WAIT keeps the next write at the gateway until this one has been answered.
+            batch.append(("WAIT", 1, 100))
+        with gateways[side].connect(60) as client, ThreadPoolExecutor() as pool:
+            promotion, deadline = pool.submit(side.run, "promote", side.address), time.monotonic() + 60
+            refused = [True]
+            while all(refused):
+                assert time.monotonic() < deadline
+                replies = client.pipeline(batch)
+                refused = [not isinstance(replies[at], int | list) for at in writes]
+            promotion.result()
+            assert not any(refused), replies
+            assert client.call("LRANGE", key, 0, -1) == [str(n) for n in range(100)]
+
+
+def test_a_standbys_gateway_answers_stale_reads_behind_a_refusal(make_cluster):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    confirm(source, "SET", "a", "1")
+    read, write = ("GET", "a"), ("SET", "a", "2")
+    with standby.add_gateway().connect() as client:
+        replies = client.pipeline([read, ("STALEREADS",), write, read, ("MULTI",), write, ("EXEC",), read])
+    words = [str(reply).split()[0] for reply in replies]
+    assert words == ["STANDBY", "OK", "STANDBY", "1", "OK", "QUEUED", "STANDBY", "1"]
 
 
 def test_a_used_cluster_that_has_half_joined_can_be_paired(make_cluster):

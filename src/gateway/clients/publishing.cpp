@@ -1,5 +1,6 @@
 // What a command that publishes must wait for.
 #include "gateway/clients/audience.h"
+#include "gateway/forwarding/errors.h"
 
 namespace quorate::gateway {
 namespace {
@@ -67,8 +68,7 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
           : text_of(resp::Reason::kBehindRefusedWrite);
   if (command.has(commands::kRunsOthers)) {
     if (!client.refusals) client.refusals = std::make_unique<Refusals>(parts.table);
-    client.refusals->add(slot, "TRYAGAIN An earlier request of this connection was refused", client.position,
-                         client.unaware_until);
+    client.refusals->add(slot, kBehindRefusal, client.position, client.unaware_until);
   }
   has_once() ? void(unless_repeat = error) : fail(error);
   return has_once();

@@ -60,14 +60,16 @@ void Refusals::judge(Request& request, std::uint64_t position) {
 }
 
 void Refusals::refuse_if_dependent(Request& request, Refusal& slot) const {
-  // A shard that is short of copies goes on answering every read.
-  if (slot.error.reason == resp::Reason::kNoReplicas && !request.writes()) return;
+  // A standby, or a shard that is short of copies, goes on answering reads as it did.
+  const bool is_standby = slot.error.reason == resp::Reason::kStandbyWrite;
+  if ((is_standby || slot.error.reason == resp::Reason::kNoReplicas) && !request.writes()) return;
   const Reach reach = reach_of(table_, request.command());
   const auto is_refused = [&](std::string_view key) { return slot.keys.contains(kHashOfKey(key)); };
   if (reach.adds_nothing && !slot.any_key && std::ranges::none_of(reach.keys, is_refused)) return;
   for (const std::string_view key : reach.keys) slot.keys.insert(kHashOfKey(key));
   slot.any_key |= reach.any_key;
-  const bool aborts = request.command().preamble_commands != 0 && !resp::worth_retrying(slot.error.reason);
+  const bool aborts =
+      request.command().preamble_commands != 0 && !is_standby && !resp::worth_retrying(slot.error.reason);
   (request.command().has_once ? request.trouble.unless_repeat : request.trouble.last_word) =
       std::make_unique<resp::Refusal>(aborts ? resp::Refusal(resp::Reason::kDiscarded, {slot.error.text})
                                              : slot.error);

@@ -3,6 +3,7 @@
 
 #include "base/testing.h"
 #include "gateway/clients/audience.h"
+#include "resp/errors.h"
 
 namespace quorate::gateway {
 namespace {
@@ -111,6 +112,14 @@ void send_transaction(Call& call, std::span<Command* const> requests, Transactio
                 });
 }
 
+// The transaction would bring a flushed script back. No primary has said that its ONCE tokens are unused.
+void refuse_flushed(Call& call) {
+  const std::string_view why = text_of(resp::Reason::kNoScript);
+  call.client.doubted |= call.has_once();
+  call.fail(
+      (call.has_once() ? resp::refused_repeat(why) : resp::Refusal(resp::Reason::kDiscarded, {why})).text);
+}
+
 void exec(Call& call) {
   Client& client = call.client;
   if (!client.transaction) return call.fail("ERR EXEC without MULTI");
@@ -130,7 +139,7 @@ void exec(Call& call) {
   } else if (client.watches && client.watches->failed) {
     call.reply.null_array();
   } else if (transaction.copied_at && call.parts.scripts.has_flushed_since(*transaction.copied_at)) {
-    call.fail(resp::Refusal(resp::Reason::kDiscarded, {text_of(resp::Reason::kNoScript)}).text);
+    refuse_flushed(call);
   } else if (!call.may_publish(transaction.publishes)) {
     if (call.put_off) return;
   } else {

@@ -5,6 +5,9 @@
 
 namespace quorate::gateway {
 
+inline constexpr std::string_view kBehindRefusal =
+    "TRYAGAIN An earlier request of this connection was refused";
+
 inline resp::Refusal try_again(std::string_view why) { return {resp::Reason::kTryAgain, {why}}; }
 
 // For a command that has met this error, and that may have run all the same.

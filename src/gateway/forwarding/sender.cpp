@@ -43,10 +43,20 @@ void pass_on_trouble(const Request& refused) {
   next->trouble.since = may_pass ? kNever : std::min(next->trouble.since, refused.trouble.since);
 }
 
-// What stands for the gateway's own refusal of a ONCE, since no primary has said that the token is unused.
-resp::Refusal doubt_repeat(Origin& origin, std::string_view error) {
-  origin.doubted = true;
-  return resp::refused_repeat(error);
+resp::Refusal withdrawal_of(const Request& request) {
+  return {resp::Reason::kError,
+          {fmt::format(
+              "The command did not run. It is not sent again, since {} primaries failed while they had it",
+              request.trouble.deaths)}};
+}
+
+// The error for the requests behind a refused one, if they might otherwise overtake its retry (N7).
+std::optional<std::string_view> error_for_later(const Request& refused, const resp::Refusal& error) {
+  if (resp::worth_retrying(error.reason)) return error.text;
+  if (resp::is_kind_of(resp::reason_of(resp::root_error(error.text)), resp::Reason::kStandbyWrite))
+    return resp::text_of(resp::Reason::kStandbyWrite);
+  if (ends_nodes(refused)) return kBehindRefusal;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -212,7 +222,7 @@ bool Sender::try_to_follow(Request& request, ShardIndex shard, Instant now) {
   if (ahead == nullptr || ahead->overtaken || !ahead->link->shared || earlier.last_send.shard != shard ||
       request.command().carrier != Command::Carrier::kShared || origin.ending.forbids(request.command()) ||
       request.trouble.hopeless || request.trouble.last_word || request.large_reply.bytes > 0 ||
-      ends_nodes(request) || is_backlogged(*ahead->link, request, now) ||
+      ends_nodes(request) || ends_nodes(earlier) || is_backlogged(*ahead->link, request, now) ||
       origin.pace.is_too_far_ahead(request, options_.requests_per_client)) {
     return false;
   }
@@ -353,7 +363,8 @@ void Sender::give_up(Request& request, Instant now) {
   const bool shed = request.trouble.hopeless && error.reason == resp::Reason::kOverloaded;
   // If each refusal prolonged the one that caused it, a client that never pauses would be refused for good.
   const bool is_held_back = request.trouble.last_word || request.trouble.unless_repeat;
-  if (resp::worth_retrying(error.reason) && !shed && !is_held_back) origin.on_refusal(request, error.text);
+  if (const auto for_later = error_for_later(request, error); for_later && !shed && !is_held_back)
+    origin.on_refusal(request, *for_later);
   if (request.in_doubt() && !origin.is_internal) {
     QUORATE_PROBE("a gateway answers INDOUBT");
     origin.doubted = true;
@@ -361,8 +372,10 @@ void Sender::give_up(Request& request, Instant now) {
                               request.stamp, target_of(request, map_)});
     error = as_doubt(error);
   } else if (command.has_once && !request.trouble.last_word &&
-             resp::is_kind_of(error.reason, resp::Reason::kTryAgain)) {
-    error = doubt_repeat(origin, error.text);
+             (resp::is_kind_of(error.reason, resp::Reason::kTryAgain) || ends_nodes(request))) {
+    // The refusal is the gateway's own, and no primary has said that the token is unused.
+    origin.doubted = true;
+    error = resp::refused_repeat(error.text);
   }
   if (request.writes() && (command.runs_others || !command.publishes))
     origin.on_write_failed(command.ticket, request.in_doubt());
@@ -379,18 +392,10 @@ void Sender::give_up(Request& request, Instant now) {
 void Sender::settle_as_not_run(Request& request, Instant now) {
   const Command& command = request.command();
   Origin& origin = *request.origin;
-  if (request.trouble.last_word) {
-    request.error = *request.trouble.last_word;
+  if (request.trouble.last_word || ends_nodes(request)) {
+    request.error = request.trouble.last_word ? *request.trouble.last_word : withdrawal_of(request);
     request.trouble.doubt = Doubt::kNone;
     return void(meet(Obstacle::kFinal, request, now));
-  }
-  if (ends_nodes(request)) {
-    ++parts_.dialler.stats.refused;
-    std::string error = fmt::format(
-        "ERR The command did not run. It is not sent again, since {} primaries failed while they had it",
-        request.trouble.deaths);
-    if (command.has_once) error = doubt_repeat(origin, error).text;
-    return settle(request, fmt::format("-{}\r\n", error), now);
   }
   // A null would say that the wait had timed out, and what is behind it may rely on what it waited for.
   if (command.blocks() && origin.ending.wait_ended) {
