@@ -327,7 +327,9 @@ void Answers::lose(Request& request, const DataLink& link, const resp::Refusal& 
   Request::Trouble& trouble = request.trouble;
   const bool refused = &request == link.in_flight.front() && !link.queue_error.empty();
   if (request.goes_as_write() && !refused && !QUORATE_BROKEN("N8_lost_link")) request.put_in_doubt();
-  if (link.broken && !command.blocks()) trouble.broken_by = std::make_unique<Address>(link.node());
+  // The news of a successor can come before the end of a dead primary's link.
+  const bool may_be_dead = link.broken || link.node() != map_[link.shard].primary;
+  if (may_be_dead && !command.blocks()) trouble.broken_by = std::make_unique<Address>(link.node());
   trouble.count_failure();
   const bool was_at_peace = command.blocks() && now > link.busy_since + kBlockedInPeace;
   if (was_at_peace) trouble.since = now;

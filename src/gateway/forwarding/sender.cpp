@@ -118,7 +118,7 @@ void Sender::pass_on_shedding(Request& first, ShardIndex shard, Instant now) con
   }
 }
 
-// A node has died if it closed the link, and its shard has then gone on without it.
+// A node has died if it closed the link or was replaced, and its shard has then gone on without it.
 void Sender::count_death(Request& request) const {
   std::unique_ptr<Address>& node = request.trouble.broken_by;
   if (request.command().pinned_node) return;
