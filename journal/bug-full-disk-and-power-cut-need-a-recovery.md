@@ -15,3 +15,4 @@ Two other ways were weighed. Cutting the file could rewrite a page that holds sy
 **Test.** `test_an_only_copy_serves_after_a_full_disk_and_a_power_cut`.
 
 **What stays.** A power cut between a try and its zeros needs `recover`, as one amid any write of an only copy does. A full file system that copies on write may refuse the zeros too.
+`tests/known/bugs/power_fails_before_a_cut_write_is_blanked.py` shows the first case. The second has not been tried.

@@ -2,5 +2,8 @@
 
 from kit import judge_seeds
 
-SEEDS = {"KeepEveryRule": [2021, 5419, 900425, 901231], "KeepEveryRuleWhileOneReplacesTheOther": [2001, 2763]}
+SEEDS = {
+    "KeepEveryRule": [2021, 4834, 5419, 900425, 901231],
+    "KeepEveryRuleWhileOneReplacesTheOther": [1219, 2001, 2763],
+}
 judge_seeds("gateway_seeds", "a subscriber was closed for nothing", SEEDS)

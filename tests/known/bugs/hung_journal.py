@@ -115,7 +115,10 @@ with tempfile.TemporaryDirectory() as d, contextlib.ExitStack() as mounts, child
 
     asked, stacks = time.time() + 999, set()
     background(where_it_waits)
-    for turn in range(20):
+    last_turn_by = time.time() + 200  # Each wait may be long, and the script must end with a verdict.
+    for _ in range(20):
+        if time.time() > last_turn_by:
+            break
         if tool("wait", "127.0.0.1:9000", "--timeout", 40)[0] != 0:
             stacks.add("quorate wait, for 40 s")
             worst.append(40)

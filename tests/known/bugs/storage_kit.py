@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 if "STORAGE_OWN_MOUNTS" not in os.environ:
     os.execvpe(
@@ -83,6 +84,17 @@ class Machines(kit.Fleet):
 
     def log(self, p):
         return (self.root / f"{p}.log").read_text(errors="replace")
+
+
+def start_with_slow_syncs(fleet, ports, seconds):
+    """Returns a file for each node. While that file exists, each of the node's syncs takes that long."""
+    library = fleet.root / "slow_sync.so"
+    run("c++", "-shared", "-fPIC", "-o", library, Path(__file__).parents[3] / "bench/slow_sync.cpp")
+    switches = {p: fleet.root / f"slow-{p}" for p in ports}
+    for p, switch in switches.items():
+        fleet.env = {"LD_PRELOAD": library, "SLOW_SYNC_US": str(int(seconds * 1e6)), "SLOW_SYNC_IF": switch}
+        fleet.start([p])
+    return switches
 
 
 def slow_full_copies(ports, rate=400):

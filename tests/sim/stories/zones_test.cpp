@@ -133,16 +133,29 @@ STORY(Zones, EvenlySpreadVotersOutliveAZoneAndOneMoreNode) {
 }
 
 // The heir cannot reach the other replica, and gives way to it.
+double outage_with_the_replicas_zones_cut_apart(std::uint64_t seed) {
+  Plan plan = in_zones(6, 6);
+  plan.seed = seed;
+  Region region(plan);
+  const Nodes copies = region.copies(0);
+  region.network.impair(region.zone(region.zone_of(copies[1])), region.zone(region.zone_of(copies[2])), {});
+  region.run_for(3s);
+  region.kill(copies[0]);
+  return region.outage(region.record(0).slots);
+}
+
 STORY(Zones, AShardFailsOverThoughItsReplicasZonesAreCutApart) {
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    Plan plan = in_zones(6, 6);
-    plan.seed = seed;
-    Region region(plan);
-    const Nodes copies = region.copies(0);
-    region.network.impair(region.zone(region.zone_of(copies[1])), region.zone(region.zone_of(copies[2])), {});
-    region.run_for(3s);
-    region.kill(copies[0]);
-    EXPECT_LT(region.outage(region.record(0).slots), 5) << seed;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed)
+    EXPECT_LT(outage_with_the_replicas_zones_cut_apart(seed), 5) << seed;
+}
+
+// These are expected to miss those 5 s, but a change of timing may let one pass. The shard must still return.
+STORY(OpenBugs, AShardWhoseReplicasZonesAreCutApartAlwaysFailsOverQuickly) {
+  for (const std::uint64_t seed : {53, 167}) {
+    const double outage = outage_with_the_replicas_zones_cut_apart(seed);
+    fmt::print("{}: seed {}: no write for {:.1f} s\n", outage < 5 ? "passes" : "fails as expected", seed,
+               outage);
+    EXPECT_LT(outage, 20) << seed;
   }
 }
 
