@@ -686,5 +686,3 @@ These were not landed, or were taken back. Each patch names the commit that it a
 - [stand-in-lanes](prototypes/stand-in-lanes.pml)
 - [gateway-dates-a-half-close](prototypes/gateway-dates-a-half-close.patch)
 - [impatient-storm](prototypes/impatient-storm.patch)
-- [staged-slot-within-budget](prototypes/staged-slot-within-budget.patch)
-- [standby-watch-of-an-expired-key](prototypes/standby-watch-of-an-expired-key.patch)
