@@ -52,6 +52,12 @@ void Hub::take(LinkId from, const frame::Want& want) {
 void Hub::take(LinkId from, const frame::Ask& ask) {
   const auto session = sessions_.find(from);
   if (session == sessions_.end()) return;
+  // A shard has one primary. A former one that has fallen silent never says that it has stopped leading.
+  if (ask.leads && ask.leads != session->second.leads) {
+    for (auto& [link, other] : sessions_) {
+      if (other.leads == ask.leads) other.leads.reset();
+    }
+  }
   session->second.leads = ask.leads;
   asked_.push_back({from, ask.serial});
 }

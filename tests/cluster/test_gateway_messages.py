@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import socket
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -179,3 +180,28 @@ def test_a_shard_that_can_store_no_reply_publishes_nothing(make_cluster):
         transaction = [("MULTI",), ("GET", key), ("SPUBLISH", key, 1), ("EXEC",)]
         assert client.pipeline(transaction)[-1].code == "NOREPLICAS"
         assert client.call("EVAL_RO", PUBLISH, 1, key, "SPUBLISH", key, 1).code == "NOREPLICAS"
+
+
+def test_a_subscriber_is_counted_once_while_its_former_primary_is_frozen(make_cluster):
+    cluster = make_cluster(shards=4)
+    gateways = [cluster.add_gateway() for _ in range(4)]
+    channels = [name for n in range(12) for name in (f"city:{n}", f"{{{n}}}")]
+    with contextlib.ExitStack() as stack:
+        subscribers, publishers = ([stack.enter_context(each.connect()) for each in gateways] for _ in "sp")
+        for subscriber, channel in zip(itertools.cycle(subscribers), channels):
+            assert subscriber.call("SUBSCRIBE", channel)
+
+        def counts():
+            return {
+                publisher.call("PUBLISH", channel, "m") for publisher in publishers for channel in channels
+            }
+
+        def subscriptions_at(shard):
+            return sum(cluster.primary(shard).call("PUBSUB", "NUMSUB", *channels)[1::2])
+
+        wait_until(lambda: counts() == {1}, "every subscriber to be counted")
+        shard = max(range(4), key=subscriptions_at)
+        (frozen := cluster.primary(shard)).pause()
+        cluster.wait_for_heir(shard, frozen)
+        time.sleep(3)  # The subscribers have then moved.
+        wait_until(lambda: counts() == {1}, "every subscriber to be counted once", timeout=20)
