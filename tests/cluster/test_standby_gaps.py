@@ -172,6 +172,22 @@ def test_a_promotion_does_not_split_a_pipeline_at_a_gateway(make_cluster, kind):
             assert client.call("LRANGE", key, 0, -1) == [str(n) for n in range(100)]
 
 
+def test_a_deletion_does_not_pass_a_write_that_a_standby_refused(make_cluster):
+    east, west = make_cluster(shards=1), make_cluster(shards=1)
+    attach(west, east)
+    gateways = {side: side.add_gateway(hold_time=60) for side in (east, west)}
+    for turn, (source, side) in enumerate([(east, west), (west, east), (east, west)]):
+        moves, wait = [(f"{{{turn}}}old{n}", f"{{{turn}}}new{n}") for n in range(100)], ("WAIT", 1, 100)
+        assert source.call("MSET", *(word for old, _ in moves for word in (old, "v"))) == "OK"
+        batch = [each for old, new in moves for each in (("SET", new, "v"), wait, ("DEL", old), wait)]
+        with gateways[side].connect(60) as client, ThreadPoolExecutor() as pool:
+            promotion, deadline = pool.submit(side.run, "promote", side.address), time.monotonic() + 60
+            while not isinstance(client.pipeline(batch)[-2], int):
+                assert time.monotonic() < deadline
+            promotion.result()
+            assert [move for move in moves if "v" not in client.call("MGET", *move)] == []
+
+
 def test_a_standbys_gateway_answers_stale_reads_behind_a_refusal(make_cluster):
     source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
     attach(standby, source)

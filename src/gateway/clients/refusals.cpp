@@ -65,7 +65,11 @@ void Refusals::refuse_if_dependent(Request& request, Refusal& slot) const {
   if ((is_standby || slot.error.reason == resp::Reason::kNoReplicas) && !request.writes()) return;
   const Reach reach = reach_of(table_, request.command());
   const auto is_refused = [&](std::string_view key) { return slot.keys.contains(kHashOfKey(key)); };
-  if (reach.adds_nothing && !slot.any_key && std::ranges::none_of(reach.keys, is_refused)) return;
+  // A deletion may rely on the refused write of another key, so it passes only where it is needed to make
+  // room.
+  const resp::Remedy remedy = resp::remedy_for(resp::reason_of(resp::root_error(slot.error.text)));
+  const bool may_pass = reach.adds_nothing && (!request.writes() || remedy == resp::Remedy::kRoom);
+  if (may_pass && !slot.any_key && std::ranges::none_of(reach.keys, is_refused)) return;
   for (const std::string_view key : reach.keys) slot.keys.insert(kHashOfKey(key));
   slot.any_key |= reach.any_key;
   const bool aborts =
