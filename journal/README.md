@@ -183,6 +183,7 @@ These say what was measured or found at one commit.
 | [scorecard-before](scorecard-before.txt), [scorecard-after](scorecard-after.txt) | The scorecard of health, before and after [the judging was rewritten](judging-health-from-one-table.md) |
 | [closing-checks-of-0.3.0](closing-checks-of-0.3.0.md) | Earlier reproductions, new seeds, upgrades and the manual, and a standby that repeated old changes |
 | [closing-checks-of-0.3.1](closing-checks-of-0.3.1.md) | The last checks of 0.3.1, with what was tried and what had no time |
+| [tests-for-the-last-open-bugs](tests-for-the-last-open-bugs.md) | Which open bugs got an expected failure, and which could not be reproduced |
 | [real-machines-for-0.3.0](real-machines-for-0.3.0.md) | What only real machines could say about 0.3.0 |
 
 ## Bugs
@@ -197,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A blocked path stalled a resharding](bug-blocked-path-stalls-a-move.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
+- [The check of promises misread two refusals](bug-check-of-promises-misread-two-refusals.md)
 - [Clusters on one machine each took half of its memory](bug-clusters-outgrow-their-machine.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
 - [A gateway trusted a node that lagged behind its hub](bug-covering-node-lags-its-hub.md)
@@ -206,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
 - [A gateway's dead link held a popped element for 20 s](bug-dead-link-holds-a-popped-job.md)
+- [A deletion passed a refused write at a gateway](bug-deletion-passes-a-refused-write.md)
 - [A node led by a time that too few hosts backed](bug-disputed-time.md)
 - [`quorate drain` said more than its node knew](bug-drain-trusts-an-old-map.md)
 - [`quorate drill` reported lost writes where a node had refused a connection](bug-drill-takes-a-refused-connection-for-a-write.md)
@@ -221,6 +224,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A write in doubt undid that of its connection's next user](bug-fence-of-another-user.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A primary outlived an admission that the voters had forgotten](bug-forgotten-admission.md)
+- [A frozen primary's subscribers were counted twice](bug-frozen-primary-doubles-a-count.md)
 - [One full shard kept scripts from running on the others](bug-full-shard-refuses-scripts.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
@@ -229,6 +233,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway stayed with a recovered cluster that served nothing](bug-gateway-follows-an-empty-recovery.md)
 - [Large replies took a gateway past its memory, and held up its other clients](bug-gateway-large-replies.md)
 - [Messages through a gateway overtook writes, or vanished](bug-gateway-messages.md)
+- [A gateway missed a primary's death](bug-gateway-misses-a-primarys-death.md)
 - [A gateway popped a job for a client that had gone](bug-gateway-misses-end-of-input.md)
 - [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
 - [A gateway blamed healthy shards, and let one shard's trouble spread](bug-gateway-patience.md)
@@ -239,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway trusted a former primary about a script](bug-gateway-trusts-a-former-primary-about-a-script.md)
 - [A gateway undid its own script flush](bug-gateway-undoes-its-own-script-flush.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
+- [A gathered reply passes a gateway's memory](bug-gathered-reply-passes-a-gateways-memory.md)
 - [A node gave messages up in silence](bug-given-up-messages.md)
 - [Good backups were refused, and a damaged one was not](bug-good-backup-refused.md)
 - [A small hash whose values grew crashed every copy](bug-grown-hash.md)
@@ -247,10 +253,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The rebalancer undid an operator's hand-over](bug-hand-over-is-undone.md)
 - [With TLS links, nodes that started flooded each other with handshakes](bug-handshakes-pile-up.md)
 - [A healthy shard stopped while the voters had no majority](bug-healthy-shard-waits-for-voters.md)
+- [Reads fail while all of a shard's disks hang (open)](bug-hung-disks-stop-reads.md)
 - [A hung ext4 journal stopped the data thread](bug-hung-journal-stops-reads.md)
 - [`idle-timeout` closed the connections of `quorate user`](bug-idle-timeout-closes-a-tool.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [A planned change lost messages when a node lagged](bug-lagging-nodes-lose-messages.md)
+- [A lagging standby says that a repeat did not run](bug-lagging-standby-refuses-a-repeat.md)
 - [Large replies to writes took a gateway past its memory](bug-large-replies-of-writes.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
@@ -286,6 +294,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [After a restart of the cluster, a gateway gave up on a shard that had almost loaded](bug-pipeline-refused-by-a-loading-shard.md)
 - [A planned stop and one death take a shard down](bug-planned-stop-loses-its-receipt.md)
+- [A promotion split a pipeline at a gateway](bug-promotion-splits-a-gateways-pipeline.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
 - [`recover` made nodes lead by one wrong clock](bug-recover-leads-by-a-disputed-clock.md)
@@ -296,6 +305,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One client's refused read starved a gateway's other reads of the slot](bug-refused-read-starves-others.md)
 - [On a full shard, one client's transaction got a gateway's other clients OOM](bug-refused-transaction-fails-other-clients.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
+- [Requests ran behind a withdrawn write](bug-requests-run-behind-a-withdrawn-write.md)
 - [A message that was sent again looked an hour old](bug-resent-message-looks-an-hour-old.md)
 - [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)
 - [Two more restarts took the time of one wrong clock](bug-restart-takes-one-wrong-clock.md)
@@ -310,6 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)
 - [A direct client's scan or flush passed over a shard that was down](bug-scan-skips-a-dead-shard.md)
 - [A direct client's scans missed keys after a move, and failed for good after a hand-over](bug-scans-by-an-old-map.md)
+- [A script flush made a gateway say that a repeat had not run](bug-script-flush-aborts-a-repeat.md)
 - [A script that subtracted an amount of 0 failed half way](bug-script-negative-zero.md)
 - [Scripts that ended or held their node](bug-scripts-end-their-node.md)
 - [Short drops made a large transfer start over for good](bug-short-drops-restart-a-transfer.md)
@@ -322,6 +333,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [Shared names made a snapshot several times its data](bug-snapshot-outgrows-its-data.md)
 - [A source that restarted during a cut-over took writes again](bug-source-restart-lifts-the-fence.md)
+- [A standby passed its memory limit when it copied a large slot again](bug-staged-slot-outside-budget.md)
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
 - [Status and errors hid that the voters were gone](bug-status-before-the-voters-are-missed.md)
 - [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)

@@ -57,4 +57,7 @@ A model read that draft and ran none of it:
 - Its probe of a path has a fixed limit of 2 s, so a node that stalls just after its greeting would pass for one behind a narrow path.
 
 [A second draft](prototypes/gateway-dates-a-half-close.patch) aims to keep both the job and that reply. The gateway sends the age of a half-closed client's last data with the pop. The node refuses the pop if another client may have added to the key since then. Writes that the gateway had settled in that client's session before the batch came do not count.
-The cost would be a pop that is cut when another client has pushed up to 20 ms before it. Time ran out before any test ran on this draft, so it is not merged.
+The draft kept the job in its ten new cases, which all failed without it, and passed the gateway's tests and simulator. A model tester then broke it in two ways, so it is not merged:
+
+- It cut a batch that pops what it has just pushed, 49 times of 50, if one other client wrote any key of that shard, or if the batch began at another shard. The draft knows a client's own writes only while their numbers are consecutive.
+- It still lost the job 10 times of 10 if a `SET` or `DBSIZE` came before the pop. The pop may reuse the producer's freed session, and a batch may be dated too late.

@@ -16,7 +16,7 @@ Model testers found the first two.
 | Bug | Attempt |
 | --- | --- |
 | A script outlasts a gateway's `SCRIPT FLUSH` amid a resharding, in 18 of 46 tries against 1 of 48 on 0.3.0. Probably a shard that is not yet flushed vouches for the script, since 7fcb0346 | A draft came too late for a full test. It has since been [finished](bug-gateway-undoes-its-own-script-flush.md) |
-| A standby stages a slot outside its memory budget | A fix was held back, and [has since been finished](staged-slot-outside-budget.md) |
+| A standby stages a slot outside its memory budget | A fix was held back, and [has since been finished](bug-staged-slot-outside-budget.md) |
 | A standby aborts a watch of an expired key | A draft was held back, and [has since been finished](bug-standby-aborts-a-watch-of-an-expired-key.md) |
 | A job is lost behind a gateway's local proxy | [A second draft](prototypes/gateway-dates-a-half-close.patch) builds, and is untested |
 
