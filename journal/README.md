@@ -259,6 +259,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [A planned change lost messages when a node lagged](bug-lagging-nodes-lose-messages.md)
 - [A lagging standby says that a repeat did not run](bug-lagging-standby-refuses-a-repeat.md)
+- [Large replies delay a small write again](bug-large-replies-delay-a-small-write.md)
 - [Large replies to writes took a gateway past its memory](bug-large-replies-of-writes.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)

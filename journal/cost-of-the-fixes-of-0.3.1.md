@@ -30,3 +30,14 @@ The later c6a64f63 was timed in the same way, but without `--repeats 1 --alone` 
 | The same for a frozen rack | 270 (256-274) | 267 (227-305) |
 
 Since 8a603763, a gateway's transaction with `PUBLISH` waits once for a paused hub. That took 0.42 s with replicas and 1.01 s without, against at most 0.07 s before (one run each).
+
+Build bf1a1867 took turns with 0.3.0 in the same way, with faults of 20 s. These are the prober's longest gaps among 540 nodes, in ms.
+
+| Fault | bf1a1867 | 0.3.0 |
+| --- | --- | --- |
+| A killed rack | 181 (154-191) | 193 (180-218) |
+| A frozen rack | 245 (236-314) | 240 (223-262) |
+| A paused primary | 467 (381-493) | 447 (410-491) |
+| The same through a gateway | 454 (443-501) | 501 (372-509) |
+
+The whole runs took 3% more processor time.
