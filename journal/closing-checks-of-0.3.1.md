@@ -12,6 +12,7 @@
 | The models, with the deep searches | All 352 cases behave as expected |
 | 540 nodes, faults of 20 s, three runs each way | No lost write or wrong answer, and no error through a gateway. Direct clients had 52 to 57 writes in doubt in each run, and 47 to 56 with 0.3.0. [The gaps](cost-of-the-fixes-of-0.3.1.md) that were recorded are under 0.51 s |
 | An upgrade from 0.3.0 under load, with a rack killed halfway, three rounds | None of 108,771 acknowledged writes was lost. One of 36 rounds on b0256b19 had 4,079 refusals on a busy machine, which was not traced |
+| The README in a fresh checkout of 2b0275ba, three times | `make`, `make run`, a write and a read through the gateway, `status` and the drill worked. `redis-cli`, `make install` and `make package` were not tried |
 
 ## The scripts that are not right
 

@@ -41,3 +41,14 @@ Build bf1a1867 took turns with 0.3.0 in the same way, with faults of 20 s. These
 | The same through a gateway | 454 (443-501) | 501 (372-509) |
 
 The whole runs took 3% more processor time.
+
+Build 2b0275ba has the same source, and ran the first command above.
+
+| Figure | 2b0275ba | 0.3.0 |
+| --- | --- | --- |
+| `steady`, thousands of operations per CPU-second | 10.0 (9.8-10.3) | 10.0 (9.9-10.6) |
+| `tollgate-p8`, the same | 180 (176-185) | 173 (172-173) |
+| `tollgate-p8`, p99 in ms | 3.49 (2.98-3.49) | 3.10 (2.81-3.58) |
+| `values-32k-p8`, thousands of operations per CPU-second | 11.4 (11.2-11.4) | 10.9 (10.6-11.2) |
+
+So these runs do not show the earlier 7%. [Large replies now delay a gateway's other clients](bug-large-replies-delay-a-small-write.md).
