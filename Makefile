@@ -16,7 +16,7 @@ WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
 SUDO ?= $(if $(filter 0,$(shell id -u)),,sudo -E env PATH="$$PATH:/usr/sbin" PYTHONDONTWRITEBYTECODE=1)
 # Under ThreadSanitizer a few cores cannot carry the tests' usual load, so an endless load above this rate becomes a closed loop.
 RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
-PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
+PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(if $(SANITIZE),QUORATE_SANITIZE=$(SANITIZE) )$(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) -DQUORATE_UNITY=$(UNITY) --log-level=WARNING
 
 .PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test releases clients client-test kubernetes kubernetes-test known-test lint format clean

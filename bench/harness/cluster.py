@@ -194,12 +194,12 @@ class Cluster:
     def wait_identical(self) -> None:
         """Until the in-sync copies of each shard hold the same data. Stop the writes first."""
 
-        def identical(copies: list[Node]) -> bool:
-            return len({tuple(node.call("QUORATE", "DIGEST")) for node in copies}) == 1
+        def identical(shard: int) -> bool:
+            # A node that leaves the shard meanwhile discards its data, so each try asks who the copies are.
+            return len({tuple(node.call("QUORATE", "DIGEST")) for node in self.copies(shard)}) == 1
 
-        for shard in self.status()["shards"]:
-            copies = [self.node(id) for id in shard["in_sync"]]
-            wait_until(partial(identical, copies), f"{copies} to hold the same data")
+        for shard in [each["shard"] for each in self.status()["shards"]]:
+            wait_until(partial(identical, shard), f"the copies of shard {shard} to hold the same data")
 
     def call(self, *command: object, timeout: float = 60) -> Any:
         """Follows redirects and repeats refusals, which did not happen. Any other error is returned."""
