@@ -201,6 +201,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The check of promises misread two refusals](bug-check-of-promises-misread-two-refusals.md)
 - [Clusters on one machine each took half of its memory](bug-clusters-outgrow-their-machine.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
+- [A copy that catches up passed its memory](bug-copy-that-catches-up-passes-its-memory.md)
 - [A gateway trusted a node that lagged behind its hub](bug-covering-node-lags-its-hub.md)
 - [`quorate create` failed although the cluster had formed](bug-create-gives-up-on-a-busy-seed.md)
 - [A gateway's subscribers missed messages, and stayed open](bug-cut-off-gateway-leaves-subscribers-open.md)
