@@ -15,7 +15,7 @@ struct CreateOptions {
   unsigned replicas = 2;
   unsigned timeout_seconds = 60;
   // It lets an installer repeat the command. It is off by default, since a person who names a node of another
-  // cluster should get an error (journal/kubernetes.md).
+  // cluster should get an error (journal/decisions/kubernetes.md).
   bool if_absent = false;
   client::AccessSettings access;
 };

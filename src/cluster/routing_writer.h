@@ -1,5 +1,5 @@
 // Turns the map's changes into updates of a Routing, at a cost that follows the changes and not the cluster's
-// size. See journal/routing-by-changes.md.
+// size. See journal/decisions/routing-by-changes.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

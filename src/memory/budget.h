@@ -1,4 +1,4 @@
-// One budget for all the memory of a node or a gateway. See journal/memory-budget.md.
+// One budget for all the memory of a node or a gateway. See journal/decisions/memory-budget.md.
 //
 // It goes by what the kernel charges, so nothing escapes it. What is left is the *room*. No part has a fixed
 // share of that: each may keep what it holds, and grow into the room, short of what is kept for those of

@@ -1,6 +1,6 @@
 // Gives a loop I/O threads while it is saturated and processors are idle, and takes them away when it could
 // do without them. Threads raise the cost of each request, so a loop that keeps up has none.
-// journal/io-threads.md has the measurements.
+// journal/decisions/io-threads.md has the measurements.
 #pragma once
 
 #include "net/io_threads.h"

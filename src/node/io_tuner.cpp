@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kLookAtTrafficEvery = 100ms;
 // Outside these three, the sockets are not what keeps the data thread busy, and threads would only add to the
-// cost. See journal/io-threads.md.
+// cost. See journal/decisions/io-threads.md.
 constexpr Duration kLongestTimeForARead = 50us;
 constexpr std::uint64_t kLongestPipeline = 4;
 constexpr std::uint64_t kMostBytesPerCommand = 16 << 10;

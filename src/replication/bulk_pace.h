@@ -4,7 +4,7 @@
 // No setting gives a link's speed. The flow sends small steps at an even rate, which grows until a queue
 // stands somewhere on its path, and then falls to less than the path has delivered. All flows that leave or
 // enter one host meet the same queue, so they share its link with no word between them. An urgent flow bears
-// a longer queue, and so the others give way to it. journal/bulk-pacing.md has the measurements.
+// a longer queue, and so the others give way to it. journal/decisions/bulk-pacing.md has the measurements.
 #pragma once
 
 #include <absl/functional/function_ref.h>

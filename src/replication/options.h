@@ -13,7 +13,7 @@ struct Options {
   bool log_first = true;  // A shard that this copy is left to lead alone takes writes through a logger (L1).
   // Busy clients that wait for their replies share fewer, fuller rounds. Pipelines of small values then get
   // 13 to 47% more operations per CPU-second. It is off because they also get up to a fifth less throughput.
-  // Turn it on where a machine's nodes are short of processor time. See journal/cost-of-a-round.md.
+  // Turn it on where a machine's nodes are short of processor time. See journal/decisions/cost-of-a-round.md.
   bool gather_pipelines = false;
   Timing timing;
   Duration round_gap = 250us;     // While a round is in flight, commands gather this long for the next.

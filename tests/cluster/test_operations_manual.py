@@ -90,7 +90,7 @@ def test_a_cluster_is_deployed_restarted_and_stopped_as_the_manual_says(folder):
 
 def test_the_installed_manual_has_no_dead_links(folder):
     subprocess.run([ROOT / "packaging" / "install", QUORATE, folder], check=True)
-    pages = [page for page in (folder / "share/doc/quorate").rglob("*.md") if page.parent.name != "journal"]
+    pages = [page for page in (folder / "share/doc/quorate").rglob("*.md") if "journal" not in page.parts]
     links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):\s]+)\)", page.read_text())]
 
     def leads_somewhere(page, link):

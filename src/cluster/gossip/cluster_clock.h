@@ -1,6 +1,6 @@
 // Keeps this node's estimate of the cluster's time, which is the median of the hosts' wall clocks. It asks a
 // few hosts now and then, and all of them if any disagrees. No vote rests on it.
-// Times are offsets from this node's monotonic clock. See journal/bug-wrong-clock.md.
+// Times are offsets from this node's monotonic clock. See journal/bugs/clocks/wrong-clock.md.
 #pragma once
 
 #include <map>

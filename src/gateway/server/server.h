@@ -18,7 +18,8 @@ struct Settings {
   std::optional<Address> address;  // To listen on.
   std::string unix_socket;         // A path to listen on, or empty.
   // For probes and scrapers that have no certificate or cannot reach `address`. It is off by default, since
-  // it shows the metrics to anyone who can reach it. Set it under an orchestrator (journal/kubernetes.md).
+  // it shows the metrics to anyone who can reach it. Set it under an orchestrator
+  // (journal/decisions/kubernetes.md).
   std::optional<Address> http_address;
   std::optional<Address> announce;
   std::string password_file;  // Of its own login, or empty.

@@ -29,12 +29,12 @@ struct Settings {
   std::uint64_t bus_port = 0;
   std::uint64_t stand_in_port = 0;  // Once the node runs, the port that it got.
   // It lets in probes and scrapers that have no certificate. It is off by default, since it shows the metrics
-  // to anyone who can reach it. Set it under an orchestrator (journal/kubernetes.md).
+  // to anyone who can reach it. Set it under an orchestrator (journal/decisions/kubernetes.md).
   std::uint64_t http_port = 0;
   std::string announce_bus;
   std::string zone;
   // It spares clients in that zone a trip between zones. It is off by default, since it doubles the voters
-  // and gives replicas a vote. Set it if the application runs in one zone (journal/zones.md).
+  // and gives replicas a vote. Set it if the application runs in one zone (journal/decisions/zones.md).
   std::string primary_zone;
   std::string rack;
   std::string host;
