@@ -6,7 +6,7 @@ import statistics
 from pathlib import Path
 from typing import Any
 
-from . import spans, stalls
+from . import phases, spans, stalls
 
 
 def gather(folders: list[Path], kind: str) -> list[Any]:
@@ -29,7 +29,7 @@ def percentiles(reports: list[Any], kind: str) -> str:
     total, seen, found = sum(count for _, count in buckets), 0, {}
     for bound, count in buckets:
         seen += count
-        for name, share in {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1}.items():
+        for name, share in {"p50": 0.5, "p90": 0.9, "p99": 0.99, "p99.9": 0.999, "max": 1}.items():
             if name not in found and seen >= share * total:
                 found[name] = f"{name} {bound / 1000:.2f}"
     return ", ".join(found.values())
@@ -124,7 +124,9 @@ def show(folders: list[Path], picture: Path | None, between: list[float]) -> Non
             )
             show_load(group)
     if gather(folders, "events"):
-        spans.show(origin, faults, reports, gather(folders, "prober"), events)
+        probers = gather(folders, "prober")
+        spans.show(origin, faults, reports, probers, events)
+        phases.show(origin, faults, events, probers, gather(folders, "timeline"))
     else:
         print("No events were recorded, so faults are not judged")
     for group in together(gather(folders, "usage"), gap=0.5):

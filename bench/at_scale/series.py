@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from . import nodes, stalls, traffic, usage
+from . import nodes, stalls, timeline, traffic, usage
 from .plan import Plan
 
 NOTICE = 3  # Seconds before a step in which to choose its victims.
@@ -127,6 +127,7 @@ def run(plan: Plan, load: traffic.Load, faults: list[str], every: float) -> int:
     for turn, name in enumerate(faults):
         steps += steps_of(plan, name, turn, load.at + load.seconds + every * turn, every)
     steps.append((load.at, lambda: stalls.measure(plan, load.at + whole.seconds)))
+    steps.append((load.at, lambda: timeline.measure(plan, load.at + whole.seconds)))
     if load.seconds >= 8:
         middle = load.at + load.seconds / 2 - 2
         steps.append((middle, lambda: usage.measure(plan, middle, 4)))

@@ -1,5 +1,6 @@
 """What this machine and its nodes use, and the round trip from here to the servers."""
 
+import base64
 import contextlib
 import itertools
 import os
@@ -7,7 +8,9 @@ import random
 import re
 import socket
 import statistics
+import tempfile
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -18,6 +21,31 @@ from .plan import Node, Plan, sleep_until
 Counters = dict[str, float]
 
 
+def waits(node: Node, password: str) -> Counters:
+    """Over a time, the seconds that replies waited divided by their number is the mean wait for the replicas."""
+    login = {"Authorization": f"Basic {base64.b64encode(f'default:{password}'.encode()).decode()}"}
+    request = urllib.request.Request(f"http://{node.address}/metrics", headers=login if password else {})
+    with urllib.request.urlopen(request, timeout=1) as page:
+        figures = dict(re.findall(r"^quorate_(\w+) (\S+)$", page.read().decode(), re.MULTILINE))
+    return {
+        "replies/s": float(figures["confirmation_wait_seconds_count"]),
+        "s/s that replies waited": float(figures["confirmation_wait_seconds_sum"]),
+        "s/s that commands ran": float(figures["command_duration_seconds_sum"]),
+        "rounds/s": float(figures["replication_rounds_total"]),
+    }
+
+
+def sync_time(folder: Path) -> Counters:
+    times = []
+    with tempfile.TemporaryFile(dir=folder) as file:
+        for _ in range(11):
+            began = time.perf_counter()
+            os.pwrite(file.fileno(), os.urandom(4096), 0)
+            os.fdatasync(file.fileno())
+            times.append((time.perf_counter() - began) * 1000)
+    return {"sync p50 ms": statistics.median(times)}
+
+
 def node_counters(node: Node, pid: int) -> Counters:
     password = os.environ.get("QUORATE_PASSWORD", "")
     login = f"*2\r\n$4\r\nAUTH\r\n${len(password.encode())}\r\n{password}\r\n" if password else ""
@@ -25,6 +53,7 @@ def node_counters(node: Node, pid: int) -> Counters:
         connection.sendall(f"{login}INFO stats clients\r\nQUIT\r\n".encode())
         info = dict(re.findall(r"(\w+):(\d+)\r", connection.makefile(newline="").read()))
     found = {"time": time.time(), "CPU %": 0.0, "bus CPU %": 0.0, "clients": float(info["connected_clients"])}
+    found |= waits(node, password)
     found["bus KB/s out"] = int(info["bus_bytes_sent"]) / 1000
     found["bus KB/s in"] = int(info["bus_bytes_received"]) / 1000
     for thread in Path(f"/proc/{pid}/task").iterdir():
@@ -102,7 +131,7 @@ def measure(plan: Plan, at: float, seconds: int) -> dict[str, Any]:
         "at": at or began,
         "seconds": seconds,
         "nodes": [row for watch in watches for row in watch.result()],
-        "servers": [machine] if plan.own_nodes else [],
+        "servers": [machine | sync_time(plan.data)] if plan.own_nodes else [],
         "generators": [machine] if any(map(plan.here, plan.generators)) else [],
     }
     plan.record("usage", record)
