@@ -111,7 +111,7 @@ groups:
               unless on (job, instance) up offset 2m == 0)
         labels: { severity: critical }
         annotations:
-          summary: "Shard {{ $labels.shard }} is overloaded, and sheds requests of the user {{ $labels.user }}"
+          summary: "Shard {{ $labels.shard }} is overloaded, and sheds requests{{ with $labels.user }} of the user {{ . }}{{ end }}"
 
       - alert: QuorateConfirmationSlow
         expr: histogram_quantile(0.99, rate(quorate_confirmation_wait_seconds_bucket[5m])) > 0.05
@@ -157,7 +157,7 @@ groups:
               unless on (job, instance) up offset 2m == 0)
         labels: { severity: critical }
         annotations:
-          summary: "The gateway {{ $labels.instance }} is overloaded, and sheds requests of the user {{ $labels.user }}"
+          summary: "The gateway {{ $labels.instance }} is overloaded, and sheds requests. Its log names the user"
 
       - alert: QuorateGatewayAdrift
         expr: quorate_gateway_ready == 0

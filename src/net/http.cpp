@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "os/socket.h"
 
 namespace quorate::net::http {
 namespace {
@@ -104,6 +105,20 @@ std::string_view Request::parameter(std::string_view name) const {
       return pair.substr(name.size() + 1);
   }
   return {};
+}
+
+bool Request::is_addressed_to(std::string_view own_name) const {
+  return host.empty() || is_word(host, "localhost") || host == own_name || os::Endpoint::numeric({host, 1});
+}
+
+Response demand_login() {
+  return {HTTP_STATUS_UNAUTHORIZED,
+          "Log in as a client would; the user is 'default' unless you have another\n"};
+}
+
+Response refuse_foreign_name() {
+  return {HTTP_STATUS_FORBIDDEN,
+          "With no password, use this server's IP address, localhost or its announced name\n"};
 }
 
 std::string Response::encoded(bool head) const {

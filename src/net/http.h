@@ -25,6 +25,9 @@ struct Request {
   static Request parse(std::string_view input);
   // Its value in the query, not decoded; empty if it is absent.
   std::string_view parameter(std::string_view name) const;
+  // Whether `host` is an IP address, localhost or this name. Any web site can point a name of its own at a
+  // server that demands no password, and then read that server through a visitor's browser.
+  bool is_addressed_to(std::string_view own_name) const;
 
   Status status = Status::kIncomplete;
   bool head = false;
@@ -41,6 +44,9 @@ struct Response {
 
   std::string encoded(bool head) const;
 };
+
+Response demand_login();
+Response refuse_foreign_name();  // For a request with no password that is not addressed to the server.
 
 using Respond = std::function<void(Response)>;
 

@@ -1,5 +1,7 @@
 """A gateway says which requests were slow, and whether they waited for a node's reply or for a shard."""
 
+import base64
+import socket
 import time
 
 from harness import wait_until
@@ -46,3 +48,44 @@ def test_the_slow_log_counts_the_gateways_own_stall(make_cluster):
         node.resume()
         gateway.resume()
         assert client.read() == "1" and "command=get " in gateway.http("/slow")
+
+
+def read_slow_log(gateway, login=None, host="localhost"):
+    """The status, and whether the page names the slow client. The request ends with a half-close."""
+    header = f"Authorization: Basic {base64.b64encode(login.encode()).decode()}\r\n" if login else ""
+    with socket.create_connection((gateway.host, gateway.port), 30) as connection:
+        connection.sendall(f"GET /slow HTTP/1.1\r\nHost: {host}\r\n{header}\r\n".encode())
+        connection.shutdown(socket.SHUT_WR)
+        page = connection.makefile().read()
+    return int(page.split()[1]), "billing-7" in page
+
+
+def send_slow_request(gateway):
+    with gateway.connect() as client:
+        assert client.call("CLIENT", "SETNAME", "billing-7") == "OK"
+        assert client.call("EVAL", "local t = os.clock() while os.clock() < t + 0.15 do end", 1, "k") is None
+
+
+def test_the_slow_log_needs_the_right_to_slowlog(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, env={"QUORATE_PASSWORD": "word"})
+    gateway, node = cluster.add_gateway(hold_time=3, doubt_time=3), cluster.primary()
+    assert node.call("ACL", "SETUSER", "app", "on", ">a", "~*", "+@all", "-slowlog") == "OK"
+    assert node.call("ACL", "SETUSER", "watcher", "on", ">w", "+slowlog|get") == "OK"
+    send_slow_request(gateway)
+    for login in None, "default:wrong", ":", "nobody:word":
+        assert read_slow_log(gateway, login) == (401, False), login
+    assert read_slow_log(gateway, "app:a") == (403, False)
+    for login in "default:word", ":word", "watcher:w":
+        assert read_slow_log(gateway, login, "gateway.example") == (200, True), login
+    assert node.call("ACL", "SETUSER", "watcher", "-slowlog") == "OK"
+    assert read_slow_log(gateway, "watcher:w") == (403, False)
+    node.terminate()
+    assert read_slow_log(gateway, "default:word") == (503, False)
+
+
+def test_with_no_password_no_web_site_reads_the_slow_log_by_a_name_of_its_own(make_cluster):
+    gateway = make_cluster(shards=1, replicas=0).add_gateway()
+    send_slow_request(gateway)
+    for login in None, "default:any":
+        assert read_slow_log(gateway, login) == (200, True)
+        assert read_slow_log(gateway, login, "other.example") == (403, False)

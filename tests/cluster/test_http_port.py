@@ -102,3 +102,17 @@ def test_a_node_that_reaches_no_other_counts_every_shard_as_down(make_cluster, c
     for node in others:
         node.resume()
     wait_until(lambda: counts() == (1, 0), "the shard to count as well")
+
+
+def test_metrics_that_need_no_login_name_no_user(make_cluster, ports):
+    port = ports.take()
+    node = make_cluster(1, 0, http_port=port).primary()
+    assert node.call("ACL", "SETUSER", "billing", "on", ">word", "+@all") == "OK"
+    with node.connect() as link:
+        assert link.call("AUTH", "billing", "word") == "OK"
+        link.call("GATEWAY", "HELLO", "g", "LEVEL", 4)
+        link.call("GATEWAY", "LIMIT", 1 << 17)
+        link.send(("GATEWAY", "SHED", 7))
+        wait_until(lambda: 'user="billing"} 7' in get(node.port, "/metrics")[1], "the count by user")
+    page = get(port, "/metrics")[1]
+    assert 'quorate_requests_shed_total{shard="0"} 7' in page and "billing" not in page

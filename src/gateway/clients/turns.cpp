@@ -1,5 +1,7 @@
 #include "gateway/clients/turns.h"
 
+#include <fmt/core.h>
+
 #include "base/testing.h"
 #include "gateway/clients/clients.h"
 
@@ -138,9 +140,11 @@ void Turns::end_reading(Client& client, std::size_t bytes_read, std::size_t byte
   if (claim == nullptr) [[likely]]
     return;
   claim->cursor.advance(bytes_read, now);
-  if (claim->refused_by_gateway != 0)
-    parts_.dialler.stats.shed[std::string(client.login ? client.login->name() : "")] +=
-        std::exchange(claim->refused_by_gateway, 0);
+  if (claim->refused_by_gateway != 0) {
+    parts_.dialler.stats.shed += std::exchange(claim->refused_by_gateway, 0);
+    parts_.dialler.warn_seldom(fmt::format("This gateway is overloaded, and sheds requests of the user {}",
+                                           client.login ? client.login->name() : "default"));
+  }
   if (client.wait == Client::Wait::kNone || in_turn_of_ != nullptr)
     claim->unfinished = client.wait != Client::Wait::kNone;
   if (waits_in_ == nullptr) return;

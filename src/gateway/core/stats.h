@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <string>
 
 #include "base/time.h"
 
@@ -20,8 +18,8 @@ struct Stats {
   Duration delay{};           // What that cost them in all.
   std::uint64_t refused = 0;
   std::uint64_t in_doubt = 0;
-  std::uint64_t abandoned = 0;                // Given up because their client had closed its connection.
-  std::map<std::string, std::uint64_t> shed;  // By user, because the gateway itself was overloaded.
+  std::uint64_t abandoned = 0;  // Given up because their client had closed its connection.
+  std::uint64_t shed = 0;       // Because the gateway itself was overloaded.
   std::uint64_t links_lost = 0;
   std::uint64_t map_fetches = 0;
   std::uint64_t map_pushes = 0;

@@ -47,7 +47,7 @@ class Server {
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
-                 [this](std::string_view input) { return serve_http(input, site()); }),
+                 [this](const net::http::Request& request) { return serve_http(request, site()); }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
     // that has gone would then stay blocked, and take an element.
@@ -87,7 +87,10 @@ class Server {
   }
 
  private:
-  Site site() { return {gateway_, settings_.core, loop_.threads().count(), sockets_.slow_log, budget_}; }
+  Site site() {
+    return {gateway_,          settings_.core, loop_.threads().count(),
+            sockets_.slow_log, budget_,        settings_.announce.value_or(Address()).host};
+  }
 
   // A gateway that cannot serve must not displace one that can.
   void meet_predecessor() {

@@ -40,9 +40,8 @@ std::string metrics(const Site& site) {
           {{"refused", stats.refused}, {"in-doubt", stats.in_doubt}});
   out.add("gateway_requests_abandoned_total", "Requests that it gave up on because their client had hung up.",
           stats.abandoned);
-  out.family("gateway_requests_shed_total",
-             "Requests that it refused because its own thread was overloaded.");
-  for (const auto& [user, count] : stats.shed) out.sample(net::label("user", user), count);
+  out.add("gateway_requests_shed_total", "Requests that it refused because its own thread was overloaded.",
+          stats.shed);
   out.add("gateway_links", "Connections to nodes.", gateway.links());
   out.add("gateway_detours", "Primaries that it reaches only through another node.", gateway.detours());
   out.add("gateway_links_lost_total", "Links that ended with requests in flight.", stats.links_lost);
@@ -58,12 +57,28 @@ std::string metrics(const Site& site) {
   return std::move(out.text);
 }
 
-net::http::Response route(const net::http::Request& request, const Site& site) {
+// The page names clients and users, as SLOWLOG GET does. It is empty until a node has judged the login.
+std::optional<net::http::Response> report_slow(const net::http::Request& request,
+                                               const std::shared_ptr<Login>& login, Instant asked_at,
+                                               const Site& site) {
+  const Parts& parts = site.gateway.clients().parts();
+  if (!parts.logins.judge(login, asked_at)) return std::nullopt;
+  if (login->reason == resp::Reason::kNoAuth || login->reason == resp::Reason::kWrongPass)
+    return net::http::demand_login();
+  if (!login->accepted()) return {{HTTP_STATUS_SERVICE_UNAVAILABLE, login->refusal + '\n'}};
+  if ((login->user.empty() || login->needs_no_password) && !request.is_addressed_to(site.own_name))
+    return net::http::refuse_foreign_name();
+  const commands::Command& needed = *parts.table.find_full_name("slowlog|get");
+  if (!login->rights.deny(needed)) return {{HTTP_STATUS_OK, site.slow_log.text()}};
+  return {{HTTP_STATUS_FORBIDDEN,
+           resp::Refusal(resp::Reason::kCommandDenied, {login->name(), needed.name}).text + '\n'}};
+}
+
+net::http::Response report_open_page(const net::http::Request& request, const Site& site) {
   if (request.status == net::http::Request::Status::kMalformed)
     return {HTTP_STATUS_BAD_REQUEST, "The request is malformed, or too long\n"};
   if (request.path == "/live") return {HTTP_STATUS_OK, "live\n"};
   if (request.path == "/ready") return report_readiness(site);
-  if (request.path == "/slow") return {HTTP_STATUS_OK, site.slow_log.text()};
   if (request.path == "/metrics") return report_metrics(site);
   return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /slow, /live or /ready\n"};
 }
@@ -79,10 +94,13 @@ net::http::Response report_metrics(const Site& site) {
   return {HTTP_STATUS_OK, metrics(site), "text/plain; version=0.0.4"};
 }
 
-std::optional<std::string> serve_http(std::string_view input, const Site& site) {
-  const auto request = net::http::Request::parse(input);
-  if (request.status == net::http::Request::Status::kIncomplete) return std::nullopt;
-  return route(request, site).encoded(request.head);
+Sockets::HttpAnswer serve_http(const net::http::Request& request, const Site& site) {
+  if (request.path != "/slow") return [response = report_open_page(request, site)] { return response; };
+  const Parts& parts = site.gateway.clients().parts();
+  const auto [user, password] = request.login.value_or(net::http::Request::Login());
+  return std::bind_front(report_slow, request,
+                         parts.logins.find(request.login && user.empty() ? "default" : user, password),
+                         parts.dialler.host.now(), site);
 }
 
 }  // namespace quorate::gateway

@@ -12,7 +12,7 @@ class SlowLog {
   void add(SlowRequest request);
   // Call it every turn. It logs the slowest of each second that has any.
   void tick(Instant now);
-  // One line for each, newest first. It needs no login, so it shows no key, value or error text.
+  // One line for each, newest first. The right to SLOWLOG suffices, so it shows no key, value or error text.
   std::string text() const;
 
  private:

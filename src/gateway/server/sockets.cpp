@@ -5,7 +5,6 @@
 
 #include <cstring>
 
-#include "net/http.h"
 #include "net/linger.h"
 #include "os/clock.h"
 #include "os/log.h"
@@ -73,6 +72,17 @@ class Sockets::Connection final : public Socket, public net::Stream {
     if (told != nullptr) told->on_broken(why);
   }
 
+  // Returns whether the answer was ready.
+  bool answer_http() {
+    const std::optional<net::http::Response> response = http_answer_();
+    if (!response) return false;
+    send(response->encoded(http_head_));
+    SocketUser* const told = user;
+    finish();
+    told->on_broken("it spoke HTTP");
+    return true;
+  }
+
   SocketUser* user = nullptr;
   bool answered = false;
   bool fresh_client;  // Nothing of its input has been consumed.
@@ -90,7 +100,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
   }
   std::size_t on_input(std::string_view bytes) override {
     answered = true;
-    if (user == nullptr) return bytes.size();
+    if (user == nullptr || http_answer_) return bytes.size();
     if (fresh_client && net::http::is_request(bytes)) return serve_http(bytes);
     const std::size_t consumed = user->on_input(bytes);
     fresh_client &= consumed == 0;
@@ -100,16 +110,15 @@ class Sockets::Connection final : public Socket, public net::Stream {
     if (user != nullptr) user->on_preview();
   }
   std::size_t serve_http(std::string_view bytes) {
-    const std::optional<std::string> response = sockets_.serve_http_(bytes);
-    if (!response) return 0;
-    send(*response);
-    SocketUser* const told = user;
-    finish();
-    if (told != nullptr) told->on_broken("it spoke HTTP");
+    const auto request = net::http::Request::parse(bytes);
+    if (request.status == net::http::Request::Status::kIncomplete) return 0;
+    http_answer_ = sockets_.serve_http_(request);
+    http_head_ = request.head;
+    if (!answer_http()) move_to(sockets_.awaiting_http_);
     return bytes.size();
   }
   void on_end_of_input() override {
-    if (user != nullptr) user->on_end_of_input();
+    if (user != nullptr && !http_answer_) user->on_end_of_input();
   }
   bool on_reset() override { return user != nullptr && user->on_reset(); }
   void on_tls_failure(std::string_view reason) override { tls_failure_ = reason; }
@@ -121,6 +130,8 @@ class Sockets::Connection final : public Socket, public net::Stream {
 
   Sockets& sockets_;
   std::string_view tls_failure_;
+  HttpAnswer http_answer_;
+  bool http_head_ = false;
 };
 
 Sockets::Sockets(net::Loop& loop, const net::TlsContext* tls, Duration patience, ServeHttp serve_http)
@@ -202,6 +213,11 @@ Instant Sockets::tick(Instant now) {
     if (connect(connection, now)) due = now;
   }
   if (!undialled_.empty()) due = std::min(due, now + net::Resolver::kWaitForRenewal);
+  for (std::size_t left = awaiting_http_.size(); left > 0 && !awaiting_http_.empty(); --left) {
+    Connection& connection = awaiting_http_.front();
+    connection.move_to(awaiting_http_);
+    if (connection.answer_http()) due = now;
+  }
   for (auto next = finishing_.begin(); next != finishing_.end();) {
     Connection& connection = *next++;
     finish(connection, now) ? connection.drop() : void(due = std::min(due, now + net::Linger::kAskEvery));

@@ -7,6 +7,7 @@
 
 #include "gateway/core/host.h"
 #include "gateway/server/slow_log.h"
+#include "net/http.h"
 #include "net/resolver.h"
 #include "net/stream.h"
 #include "net/tls.h"
@@ -16,8 +17,10 @@ namespace quorate::gateway {
 
 class Sockets final : public Host {
  public:
-  // Answers a connection whose first bytes are an HTTP request, or gives nothing if more must come.
-  using ServeHttp = std::function<std::optional<std::string>(std::string_view input)>;
+  // It is called each turn until it gives the response.
+  using HttpAnswer = std::function<std::optional<net::http::Response>()>;
+  // For a connection whose first bytes are an HTTP request.
+  using ServeHttp = std::function<HttpAnswer(const net::http::Request& request)>;
   using Adopt = std::function<SocketUser&(Socket&)>;
 
   // A client's connection on its way to another gateway.
@@ -62,6 +65,7 @@ class Sockets final : public Host {
   // A connection moves from list to list, and is freed in the turn after it closes.
   std::list<Connection> open_;
   std::list<Connection> undialled_;
+  std::list<Connection> awaiting_http_;
   std::list<Connection> finishing_;
   std::list<Connection> closed_;
 };

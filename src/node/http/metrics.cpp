@@ -82,7 +82,7 @@ void add_standby(Exposition& out, const Figures& node) {
   if (node.pair && node.pair->lag) out.sample("", seconds(*node.pair->lag));
 }
 
-void add_clients(Exposition& out, const Figures& node) {
+void add_clients(Exposition& out, const Figures& node, UserNames names) {
   const Stats& stats = node.stats;
   out.add("clients", "Open client connections.", node.clients);
   out.add("clients_limit", "The most client connections.", node.clients_limit);
@@ -101,7 +101,12 @@ void add_clients(Exposition& out, const Figures& node) {
              "Requests that this node or a gateway refused, since the shard was overloaded.");
   const std::string shard =
       label("shard", node.view != nullptr ? std::to_string(node.view->shard.value) : "");
-  for (const auto& [user, count] : stats.requests_shed) out.sample(shard + "," + label("user", user), count);
+  std::uint64_t shed = 0;
+  for (const auto& [user, count] : stats.requests_shed) {
+    shed += count;
+    if (names == UserNames::kShown) out.sample(shard + "," + label("user", user), count);
+  }
+  if (names == UserNames::kHidden && shed != 0) out.sample(shard, shed);
   out.add("requests_in_doubt_total", "Requests answered with INDOUBT.", stats.in_doubt);
   out.add("published_messages_dropped_total", "PUBLISH messages dropped on a full link.",
           stats.broadcasts_dropped);
@@ -217,10 +222,10 @@ void add_cluster(Exposition& out, const Figures& node, bool out_of_touch) {
 
 }  // namespace
 
-std::string metrics(const Figures& node, bool out_of_touch) {
+std::string metrics(const Figures& node, bool out_of_touch, UserNames names) {
   Exposition out;
   add_process(out, node);
-  add_clients(out, node);
+  add_clients(out, node, names);
   add_standby(out, node);
   add_copy(out, node);
   add_cluster(out, node, out_of_touch);

@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "commands/parts.h"
-#include "node/http/metrics.h"
 #include "node/http/page.h"
 #include "os/clock.h"
 
@@ -20,12 +19,6 @@ constexpr Duration kAskAboutLoginEvery = 2ms;
 Response json_response(cluster::Answer answer) {
   if (!answer.ok) return {HTTP_STATUS_SERVICE_UNAVAILABLE, answer.text + '\n'};
   return {HTTP_STATUS_OK, std::move(answer.text), "application/json"};
-}
-
-// Any web site can point a name of its own at this node, and then read it through a visitor's browser.
-bool is_own_name(const std::string& host, const Settings& settings) {
-  return host.empty() || commands::is_word(host, "localhost") || host == settings.announced().host ||
-         os::Endpoint::numeric({host, 1});
 }
 
 }  // namespace
@@ -65,7 +58,8 @@ std::size_t Site::serve(Connection& client, std::string_view input) {
 }
 
 net::HttpPort::Pages Site::open_pages() {
-  return {std::bind_front(&Site::report_readiness, this), std::bind_front(&Site::report_metrics, this)};
+  return {std::bind_front(&Site::report_readiness, this),
+          std::bind_front(&Site::report_metrics, this, UserNames::kHidden)};
 }
 
 void Site::route(const Request& request, const Respond& respond) {
@@ -81,7 +75,7 @@ void Site::route(const Request& request, const Respond& respond) {
                            ? deny(request, {"info"})
                            : deny(request, {"quorate", path == "/events" ? "events" : "status"});
   if (refusal) return respond(*refusal);
-  if (path == "/metrics") return respond(report_metrics());
+  if (path == "/metrics") return respond(report_metrics(UserNames::kShown));
   if (path == "/events") return fetch_events(request, respond);
   if (path == "/status") {
     return parts_.agent.ask("STATUS", "",
@@ -100,19 +94,16 @@ std::optional<Response> Site::deny(const Request& request,
   const auto user = parts.users.find(named ? std::string_view(request.login->user) : commands::kDefaultUser);
   if (!user ||
       !(request.login ? user->accepts(request.login->password) : user->enabled && user->any_password)) {
-    return Response{HTTP_STATUS_UNAUTHORIZED,
-                    "Log in as a client would; the user is 'default' unless you have another\n"};
+    return net::http::demand_login();
   }
-  if (user->any_password && !is_own_name(request.host, parts_.settings)) {
-    return Response{HTTP_STATUS_FORBIDDEN,
-                    "With no password, use this node's IP address, localhost or its announced name\n"};
-  }
+  if (user->any_password && !request.is_addressed_to(parts_.settings.announced().host))
+    return net::http::refuse_foreign_name();
   const auto denial = parts.users.denial(*user, *parts.table.find(command), command);
   return denial ? std::optional(Response{HTTP_STATUS_FORBIDDEN, *denial + '\n'}) : std::nullopt;
 }
 
-Response Site::report_metrics() const {
-  return {HTTP_STATUS_OK, metrics(parts_.figures(), parts_.service.out_of_touch()),
+Response Site::report_metrics(UserNames names) const {
+  return {HTTP_STATUS_OK, metrics(parts_.figures(), parts_.service.out_of_touch(), names),
           "text/plain; version=0.0.4"};
 }
 

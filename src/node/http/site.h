@@ -5,6 +5,7 @@
 #include "net/http_port.h"
 #include "node/clients/connection.h"
 #include "node/figures.h"
+#include "node/http/metrics.h"
 #include "node/http/peer_events.h"
 #include "node/shutdown.h"
 
@@ -38,7 +39,7 @@ class Site {
   void route(const Request& request, const Respond& respond);
   // The refusal, unless the request's user may run this command.
   std::optional<Response> deny(const Request& request, std::initializer_list<std::string_view> command) const;
-  Response report_metrics() const;
+  Response report_metrics(UserNames names) const;
   void report_readiness(const Respond& respond);
   void fetch_events(const Request& request, const Respond& respond);
 
