@@ -10,7 +10,8 @@ using ProtocolLevel = unsigned;
 inline constexpr ProtocolLevel kFirstProtocolLevel = 1;  // Stored maps may have it, but it is not spoken.
 inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
 inline constexpr ProtocolLevel kThirdProtocolLevel = 3;
-inline constexpr ProtocolLevel kFourthProtocolLevel = 4;
+inline constexpr ProtocolLevel kFourthProtocolLevel = 4;  // Release 0.3.1.
+inline constexpr ProtocolLevel kFifthProtocolLevel = 5;   // Release 0.4.0.
 
 ProtocolLevel highest_protocol_level();  // That this program knows.
 

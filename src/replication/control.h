@@ -85,6 +85,7 @@ struct View {
   Tenure recovery;                   // That an operator's latest recovery began, or zero.
   Epoch cold_from;                   // The voters may have forgotten records from before this (R2).
   bool fourth_level = false;         // Every node stops a shard that is exposed (F6).
+  bool fifth_level = false;          // Every node runs 0.4.0 or later.
   // While the shard has no live copy: this one is eligible, once it has cut its log back to here (S18).
   std::optional<Position> cut_at;
   Offset

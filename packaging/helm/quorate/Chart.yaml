@@ -1,6 +1,6 @@
 apiVersion: v2
 name: quorate
 description: A Redis-Cluster-compatible store that never loses an acknowledged write
-version: 0.3.1
-appVersion: 0.3.1
+version: 0.4.0
+appVersion: 0.4.0
 kubeVersion: ">=1.28.0-0"
