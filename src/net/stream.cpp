@@ -126,7 +126,7 @@ std::size_t Stream::unread() const {
   return in_ring + (loan_ != nullptr ? loop_.threads_->unread(*this) : os::unread_bytes(fd()));
 }
 
-bool Stream::peer_has_closed() const { return os::peer_end(fd()) != os::PeerEnd::kOpen; }
+bool Stream::peer_has_closed() const { return input_ended_ || os::peer_end(fd()) != os::PeerEnd::kOpen; }
 
 void Stream::read_now() {
   char* const buffer = loop_.read_buffer_.get();

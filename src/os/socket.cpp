@@ -214,13 +214,6 @@ void retransmit_soon(int socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMinMicros, 5000);
 }
 
-std::chrono::milliseconds idle_time(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent));
-}
-
 bool is_unacknowledged(int socket, std::chrono::milliseconds silence) {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -84,8 +84,6 @@ void start_with_small_buffers(int listener);
 void retransmit_soon(int socket);
 // Whether it is still connecting, or has had to send again and has had no acknowledgement for this long.
 bool is_unacknowledged(int socket, std::chrono::milliseconds silence);
-// For how long no data has passed either way. It is zero for a Unix socket.
-std::chrono::milliseconds idle_time(int socket);
 
 // Raises this process's limit on descriptors as far as it may, and returns it.
 std::size_t raise_descriptor_limit();

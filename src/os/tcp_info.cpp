@@ -17,10 +17,6 @@ tcp_info info_of(int socket) {
 
 }  // namespace
 
-Duration time_since_input(int socket) {
-  return std::chrono::milliseconds(info_of(socket).tcpi_last_data_recv);
-}
-
 SegmentCounts segment_counts(int socket) {
   const tcp_info info = info_of(socket);
   return {info.tcpi_data_segs_out,

@@ -3,8 +3,6 @@
 
 #include <cstdint>
 
-#include "base/time.h"
-
 namespace quorate::os {
 
 struct SegmentCounts {
@@ -14,7 +12,5 @@ struct SegmentCounts {
 
 // Zeros if the socket is no TCP connection.
 SegmentCounts segment_counts(int socket);
-// How long ago its latest data reached this machine, to a tick of the kernel. Zero for other sockets too.
-Duration time_since_input(int socket);
 
 }  // namespace quorate::os

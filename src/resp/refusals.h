@@ -94,6 +94,7 @@ enum class Reason : std::uint8_t {
   kRoleUnchecked,
   kWritesReplaced,
   kOldMap,
+  kInputEnded,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -268,6 +269,9 @@ inline constexpr RefusalRow kRefusals[] = {
     {kOldMap, kConnection, Ran::kNo, Remedy::kNone,
      "ERR This connection's map may lack a shard; reconnect the client or send CLUSTER SLOTS on this "
      "connection, and start again at every primary"},
+    {kInputEnded, kConnection, Ran::kNo, Remedy::kNone,
+     "ERR This connection has closed its sending side, so its blocking pop took nothing, and nothing behind "
+     "the pop runs. Keep the connection open, or use a pop that does not block"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

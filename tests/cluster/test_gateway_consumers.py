@@ -58,11 +58,11 @@ def test_nothing_is_taken_for_a_consumer_whose_proxy_passes_its_close_on_as_a_ha
         gateway.pause()
         if not has_waited:
             proxy.send(pop)
-            time.sleep(0.3)
         proxy.socket.shutdown(socket.SHUT_WR)
         assert node.call("RPUSH", "q", "job") == 1
         gateway.resume()
-        assert proxy.socket.recv(1) == b"" and node.call("LLEN", "q") == 1
+        assert "took nothing" in proxy.read() and proxy.socket.recv(1) == b""
+        assert node.call("LLEN", "q") == 1
 
 
 def test_a_gateway_looks_at_the_socket_although_it_has_read_the_offer_first(make_cluster):
@@ -186,4 +186,5 @@ def test_nothing_is_taken_for_a_consumer_that_has_left_a_unix_socket(make_cluste
         proxy.shutdown(socket.SHUT_WR)
         assert node.call("RPUSH", "q", "job") == 1
         gateway.resume()
-        assert proxy.recv(1) == b"" and node.call("LLEN", "q") == 1
+        assert b"took nothing" in proxy.recv(1000) and proxy.recv(1) == b""
+        assert node.call("LLEN", "q") == 1

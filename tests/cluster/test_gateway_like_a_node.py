@@ -9,19 +9,6 @@ import pytest
 from harness import Connection, key_slot, wait_until
 
 
-def test_a_blocking_pop_that_need_not_wait_is_answered_after_a_half_close(make_cluster):
-    cluster = make_cluster(shards=1, replicas=0)
-    gateway = cluster.add_gateway()
-    assert gateway.call("RPUSH", "q", *range(20)) == 20
-    for n in range(0, 20, 2):
-        with gateway.connect() as client:
-            client.send(*[("BLPOP", "q", 0)] * 2, ("BLPOP", "{q}empty", 0), ("BLPOP", "q", 0))
-            client.socket.shutdown(socket.SHUT_WR)
-            assert [client.read() for _ in range(2)] == [["q", str(n)], ["q", str(n + 1)]]
-            with pytest.raises(ConnectionError):
-                client.read()
-
-
 def test_blocked_clients_keep_their_order_when_their_commands_are_sent_again(make_cluster):
     cluster = make_cluster(shards=1)
     gateways, primary = [cluster.add_gateway() for _ in range(2)], cluster.primary()
@@ -121,9 +108,9 @@ def test_a_login_is_carried_through_a_restart_that_outlasts_the_hold_time(make_c
 
 def test_a_wait_that_need_not_wait_is_answered_after_a_half_close(make_cluster):
     with make_cluster(shards=1, replicas=1, spares=1).add_gateway().connect() as client:
-        client.send(("RPUSH", "q", "job"), ("WAIT", 1, 1000), ("BLPOP", "q", 1))
+        client.send(("RPUSH", "q", "job"), ("WAIT", 1, 1000), ("LPOP", "q"))
         client.socket.shutdown(socket.SHUT_WR)
-        assert [client.read() for _ in range(3)] == [1, 1, ["q", "job"]]
+        assert [client.read() for _ in range(3)] == [1, 1, "job"]
 
 
 def test_a_client_that_waits_for_replicas_is_not_read_without_bound(make_cluster):

@@ -1,4 +1,4 @@
-"""A pop behind which its client has closed the sending side runs, unless it would have had to wait."""
+"""A blocking pop takes nothing once its client has closed the sending side."""
 
 import socket
 import time
@@ -33,31 +33,30 @@ def leave(client, *batch):
     time.sleep(0.1)
 
 
-def test_a_stalled_node_runs_each_pop_that_needed_no_wait(node):
-    with node.connect() as producer, node.connect() as client:
+@pytest.mark.parametrize("direct", [True, False])
+@pytest.mark.parametrize("jobs", [[], ["old"]])
+def test_a_batch_runs_up_to_its_first_blocking_pop(node, direct, jobs):
+    server = node if direct else node.cluster.add_gateway()
+    with server.connect() as client:
         assert client.call("XGROUP", "CREATE", "s", "block", 0, "MKSTREAM") == "OK"
-        assert producer.pipeline([("RPUSH", "old", "first"), ("XADD", "s", "1-0", "a", 0)]) == [1, "1-0"]
-        node.pause()
-        producer.send(("RPUSH", "own", "theirs"), ("XADD", "s", "1-1", "a", 1))
-        read = ("XREADGROUP", "GROUP", "block", "block", "STREAMS", "s", ">")
-        leave(client, ("BLPOP", "old", 0), ("RPUSH", "own", "mine"), ("BLPOP", "own", 0), read, ("PING",))
-        node.resume()
-        replies = [client.read() for _ in range(5)]
-        assert replies[0] == ["old", "first"] and replies[2][0] == "own" and replies[4] == "PONG"
-        assert replies[3][0][1][0] == ["1-0", ["a", "0"]]
-
-
-def test_a_running_node_answers_every_batch_that_pops_what_it_has_pushed(node):
-    for _ in range(100):
-        with node.connect() as client:
-            client.socket.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_CORK, 1
-            )  # The close comes with the batch.
-            client.send(
-                ("RPUSH", "{q}", "job"), ("BLMOVE", "{q}", "{q}2", "LEFT", "LEFT", 1), ("SET", "done", 1)
-            )
-            client.socket.shutdown(socket.SHUT_WR)
-            assert [client.read() for _ in range(3)] == [1, "job", "OK"]
+        assert client.call("XADD", "s", "1-0", "a", 0) == "1-0"
+        assert client.call("RPUSH", "{q}", 1, 2, 3, *jobs) == 3 + len(jobs)
+        server.pause()
+        leave(
+            client,
+            ("XREADGROUP", "GROUP", "block", "block", "STREAMS", "s", ">"),
+            ("XREAD", "BLOCK", 0, "STREAMS", "s", 0),
+            ("LPOP", "{q}"),
+            ("ONCE", "{q}token", 60000, "BLPOP", "{q}", 0),
+            *[("MULTI",), ("BLPOP", "{q}", 0), ("EXEC",)],
+            ("BLPOP", "{q}", 0),
+            ("SET", "behind", 1),
+        )
+        server.resume()
+        assert [client.read()[0][1] for _ in range(2)] == [[["1-0", ["a", "0"]]]] * 2
+        assert [client.read() for _ in range(5)] == ["1", ["{q}", "2"], "OK", "QUEUED", [["{q}", "3"]]]
+        assert "took nothing" in client.read() and client.socket.recv(1) == b""
+    assert node.call("LRANGE", "{q}", 0, -1) == jobs and node.call("GET", "behind") is None
 
 
 @pytest.mark.parametrize(
@@ -82,23 +81,18 @@ def test_a_stalled_node_gives_it_no_job_that_came_after_its_close(node, pop, pus
         node.resume()
         assert producer.read() == "PONG" and producer.read()
         wait_until(lambda: "name=consumer" not in producer.call("CLIENT", "LIST"), "the node to notice")
-        assert client.socket.recv(100) == b""
+        assert "took nothing" in client.read() and client.socket.recv(1) == b""
         assert "job" in str(producer.call(*pop))
 
 
-def pop_behind_later_jobs(node, pops):
-    """The queue has one job as the pops arrive, and three as they run. Gives the replies and the rest."""
+def test_one_old_job_does_not_let_it_take_any(node):
     with node.connect() as producer, node.connect() as client:
         assert client.call("PING") == "PONG" and producer.call("RPUSH", "q", "old") == 1
         node.pause()
         producer.send(("PING",))
-        leave(client, *[("BLPOP", "q", 0)] * pops)
+        leave(client, *[("BLPOP", "q", 0)] * 3)
         producer.send(("RPUSH", "q", "new", "newer"))
         node.resume()
         assert producer.read() == "PONG" and producer.read()
-        with client.socket.makefile("rb") as replies:
-            return replies.read(), producer.call("LRANGE", "q", 0, -1)
-
-
-def test_one_old_job_does_not_let_it_take_later_ones(node):
-    assert pop_behind_later_jobs(node, 3)[1][-2:] == ["new", "newer"]
+        assert "took nothing" in client.read() and client.socket.recv(1) == b""
+        assert producer.call("LRANGE", "q", 0, -1) == ["old", "new", "newer"]

@@ -39,14 +39,9 @@ void Client::on_end_of_input() {
   clients.parts().forwarder.unblock(*this);
 }
 
-// A proxy passes its client's close on as a half-close, and goes on reading. So only a pop that has just come
-// may run after one.
-bool Client::awaits_element(bool has_waited) const {
-  if (socket == nullptr) return false;
-  const os::PeerEnd end = socket->peer_end();
-  return end == os::PeerEnd::kOpen ||
-         (end == os::PeerEnd::kOnlyReads && !has_waited && socket->idle_time() < kPatienceAfterEndOfInput);
-}
+// A proxy passes its client's close on as a half-close and goes on reading, so a half-close counts as a
+// close.
+bool Client::awaits_element() const { return socket != nullptr && socket->peer_end() == os::PeerEnd::kOpen; }
 
 // The first reply to a client that has closed brings a reset, while the rest of its batch may still wait.
 bool Client::on_reset() {

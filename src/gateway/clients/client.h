@@ -162,7 +162,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
   bool has_room_for(Ticket ticket, std::size_t reply_bytes) const override;
-  bool awaits_element(bool has_waited) const override;
+  bool awaits_element() const override;
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_refusal(const Request& refused, std::string_view error) override;
   void drop_cache() override;

@@ -49,7 +49,6 @@ class Socket {
   virtual bool is_unacknowledged() const = 0;
   // It asks this machine, so it knows before on_end_of_input() or on_broken() is called.
   virtual os::PeerEnd peer_end() const = 0;
-  virtual Duration idle_time() const { return {}; }  // As os::idle_time, so it counts the gateway's stalls.
   // Makes the host give the core a turn after each write, for a user that waits for unsent_bytes() to fall.
   virtual void turn_when_written() = 0;
 

@@ -167,7 +167,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
   if (command.timeout.offset != 0 && is_null(reply)) {
     // A gateway that was stalled may read this null before it reads that the client left amid the wait.
     Origin::Ending& ending = request.origin->ending;
-    ending.wait_ended |= request.sent()->is_last_look || !request.origin->awaits_element(true);
+    ending.wait_ended |= request.sent()->is_last_look || !request.origin->awaits_element();
     if (ending.wait_ended || now < command.timeout.at) {
       QUORATE_PROBE("a gateway sends a blocking command anew");
       start_afresh(request);

@@ -4,7 +4,6 @@
 #include "gateway/forwarding/client_order.h"
 #include "gateway/forwarding/large_replies.h"
 #include "gateway/forwarding/written_shards.h"
-#include "os/peer_end.h"
 #include "overload/window.h"
 
 namespace quorate::gateway {
@@ -42,8 +41,8 @@ class Origin {
   static constexpr std::size_t kHotBytes = 640;
   virtual void expect_answer() const {}
   virtual bool has_room_for(std::uint64_t /*ticket*/, std::size_t /*reply_bytes*/) const { return true; }
-  // Whether it is still there for a blocking command, which a node may have read. Asking costs a system call.
-  virtual bool awaits_element(bool /*has_waited*/) const { return true; }
+  // Whether its input is still open, as a blocking pop demands (N11). Asking costs a system call.
+  virtual bool awaits_element() const { return true; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
   // A request has met an error after which its client may send it again. This may give a last word to the

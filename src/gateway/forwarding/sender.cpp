@@ -141,7 +141,7 @@ void Sender::count_death(Request& request) const {
     // A gateway that was stalled may read a command, or a node's answer, before it reads of its client's end
     // (N11).
     if (request.writes() && (origin.ending.unblocked || !QUORATE_BROKEN("N11_poll")) &&
-        !origin.awaits_element(request.place != 0))
+        !origin.awaits_element())
       origin.ending.wait_ended = true;
     if (origin.ending.wait_ended) return true;
   }
@@ -400,7 +400,8 @@ void Sender::settle_as_not_run(Request& request, Instant now) {
   // A null would say that the wait had timed out, and what is behind it may rely on what it waited for.
   if (command.blocks() && origin.ending.wait_ended) {
     origin.ending.cut_at(command.ticket);
-    return settle(request, "", now);
+    const bool is_refused = request.writes() && !origin.awaits_element();
+    return settle(request, is_refused ? fmt::format("-{}\r\n", text_of(resp::Reason::kInputEnded)) : "", now);
   }
   if (command.pinned_shard != kNoShard) return settle(request, kShardLostSlots, now);
   settle(request, origin.profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n", now);

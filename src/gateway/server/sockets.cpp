@@ -28,10 +28,9 @@ class Sockets::Connection final : public Socket, public net::Stream {
   void flush() override { release(unreleased()); }
   std::size_t unsent_bytes() const override { return unsent(); }
   bool is_unacknowledged() const override { return os::is_unacknowledged(fd(), kLongSilence); }
-  os::PeerEnd peer_end() const override { return os::peer_end(fd()); }
-  // The kernel keeps no times for a Unix socket, whose input may therefore be of any age.
-  Duration idle_time() const override {
-    return os::Endpoint::local_of(fd()).family() == AF_UNIX ? Duration::max() : os::idle_time(fd());
+  // TLS can end the input while the socket stays open.
+  os::PeerEnd peer_end() const override {
+    return std::max(os::peer_end(fd()), input_ended() ? os::PeerEnd::kOnlyReads : os::PeerEnd::kOpen);
   }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }

@@ -23,6 +23,16 @@ bool spans_slots(const Offer& offer) {
          !offer.has(commands::kAdmin) && !runs_during_restore(offer);
 }
 
+// XREADGROUP waits only with BLOCK.
+bool may_wait(const commands::Prepared& request) {
+  if (request.command->group != Group::kStream) return true;
+  for (std::size_t i = 1; i < request.args.size() && !commands::is_word(request.args[i], "streams"); ++i) {
+    if (commands::is_word(request.args[i], "block")) return true;
+    if (commands::is_word(request.args[i], "group")) i += 2;
+  }
+  return false;
+}
+
 // EXEC has the stake of the commands that it runs, which may have been queued long before.
 LoginStake stake_in(const Offer& offer) {
   if (offer.client.blocked) return LoginStake::kNone;
@@ -54,6 +64,7 @@ Verdict Checks::judge(const Offer& offer) {
   return first_objection<&Checks::check_output,
                          &Checks::check_protocol,
                          &Checks::check_quota,
+                         &Checks::check_consumer,
                          &Checks::check_overload,
                          &Checks::check_withheld_messages,
                          &Checks::check_held_messages,
@@ -90,6 +101,15 @@ inline Verdict Checks::check_quota(const Offer& offer) {
     return Run{};
   ++stats_.connections_rejected;
   return Refuse{.reason = Reason::kNoSeat, .hangs_up = true};
+}
+
+// TCP does not tell a consumer that has left from one that has only closed its sending side, so neither gets
+// an element (N11). The requests behind the pop may rely on that element, so they do not run either.
+inline Verdict Checks::check_consumer(const Offer& offer) {
+  if (offer.has(commands::kBlocking) && offer.writes() && may_wait(offer.request) &&
+      offer.client.peer_has_closed()) [[unlikely]]
+    return Refuse{.reason = Reason::kInputEnded, .hangs_up = true};
+  return Run{};
 }
 
 // All the work in a stretch of input is refused, so none of it overtakes. What sets the connection up still

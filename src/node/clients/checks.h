@@ -94,6 +94,7 @@ class Checks {
   Verdict check_output(const Offer& offer);
   Verdict check_protocol(const Offer& offer);
   Verdict check_quota(const Offer& offer);
+  Verdict check_consumer(const Offer& offer);
   Verdict check_overload(const Offer& offer);
   Verdict check_withheld_messages(const Offer& offer);
   Verdict check_held_messages(const Offer& offer);

@@ -196,9 +196,7 @@ void Dispatcher::note_answered_elsewhere(Connection& client) {
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
-  if (request.command != nullptr && request.command->has(commands::kBlocking | commands::kForEveryShard))
-      [[unlikely]] {
-    if (supplies_.may_pop_for_nobody(client, request)) return finish(client), false;
+  if (request.command != nullptr && request.command->has(commands::kForEveryShard)) [[unlikely]] {
     if (LateAnswer answer = ask_about_change(client, request, now_))
       return defer(client, std::move(answer)), false;
   }
@@ -252,10 +250,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   if (need.confirmed()) {
     barrier = replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome));
   }
-  if (outcome.wrote) {
-    first_write_.wrote(barrier);
-    supplies_.note_write(client, request);
-  }
+  if (outcome.wrote) first_write_.wrote(barrier);
   // B5: a write that finds its work done, or gets a stored reply, relies on an earlier one.
   if (outcome.wrote || need.repeats || (offer.writes() && !out.view().substr(mark).starts_with('-'))) {
     if (replica_.leading() && !client.gateway) client.written.note(replica_.view()->shard, replica_.end());

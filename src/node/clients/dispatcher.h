@@ -12,7 +12,6 @@
 #include "node/clients/repeats.h"
 #include "node/clients/sender.h"
 #include "node/clients/slow_log.h"
-#include "node/clients/supplies.h"
 #include "resp/load_notice.h"
 #include "serving/service.h"
 
@@ -48,7 +47,6 @@ class Dispatcher {
   FirstWrite& first_write() { return first_write_; }
   // The backlog that comes now is an outage's, and is not shed.
   void excuse_backlog(Instant now) { scheduler_.excuse(now); }
-  Supplies& supplies() { return supplies_; }
   Checks& checks() { return checks_; }
 
   // These are safe inside the executor.
@@ -162,7 +160,6 @@ class Dispatcher {
   FirstWrite first_write_;
   Checks checks_;
   Repeats repeats_;
-  Supplies supplies_{executor_};
 };
 
 }  // namespace quorate::node

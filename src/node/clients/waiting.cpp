@@ -73,7 +73,8 @@ void Dispatcher::on_end_of_input(Connection& client) {
     if (client.state == State::kQueued) join(client);
   }
   if (client.state != State::kRunning && client.state != State::kBlocked) return;
-  finish(client);
+  const bool pops = client.blocked && client.last_command->has(commands::kWrite);
+  pops ? fail(client, text_of(resp::Reason::kInputEnded)) : finish(client);
   clients_.end_session(client);
 }
 
