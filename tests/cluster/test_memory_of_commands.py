@@ -163,7 +163,7 @@ def test_a_script_near_its_limit_collects_no_garbage_at_each_command(node):
         return collections"""
     counts = [node.call("EVAL", script, 0, strings) for strings in range(10, 200, 7)]
     fitted = [count for count in counts if not isinstance(count, Error)]
-    assert max(fitted) < 50 and 5 < len(fitted) < len(counts)
+    assert max(fitted) < 5 and 5 < len(fitted) < len(counts)
 
 
 def test_a_long_list_that_fits_can_be_exported(node):
