@@ -1,6 +1,7 @@
 #include "node/memory_keeper.h"
 
 #include "commands/tracker.h"
+#include "replication/stream_room.h"
 
 namespace quorate::node {
 namespace {
@@ -69,7 +70,9 @@ Instant MemoryKeeper::tick(Instant now) {
   }
   if (budget_.tick(now)) {
     least_overhead_ = std::min(least_overhead_, budget_.used() - data);
-    own_ceiling_.measure(data, static_cast<std::int64_t>(whole - budget_.used()) - leeway);
+    const std::int64_t free = static_cast<std::int64_t>(whole - budget_.used()) - leeway;
+    own_ceiling_.measure(data, free);
+    parts_.replica.set_free_memory(budget_.total() == 0 ? replication::StreamRoom::kUnlimited : free);
     parts_.replica.set_short_of_memory(budget_.exhausted());
     parts_.executor.options().room_for_request =
         std::max(budget_.room(), budget_.least()) / kCopiesOfARequest;

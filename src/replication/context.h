@@ -7,6 +7,7 @@
 #include "replication/copy.h"
 #include "replication/host.h"
 #include "replication/standing.h"
+#include "replication/stream_room.h"
 
 namespace quorate::replication {
 
@@ -57,6 +58,7 @@ struct Context {
   std::uint64_t users = 0;  // As ShardCopy::users.
   Standing standing;
   bool short_of_memory = false;
+  StreamRoom stream_room;
   feed::Millis time = 0;  // As ShardCopy::set_time.
   Round last_round;       // The last one sealed, in any tenure.
 };

@@ -39,10 +39,13 @@ class Follower {
   };
 
   bool in_sync() const;
+  void await_memory(Instant now);
   Instant tend_link(Instant now);
   Instant connect(Instant now);
   bool is_overruled(const History& history, Offset end);
   bool welcomed(const wire::Welcome& welcome);
+  bool reserve(std::size_t stream_bytes);
+  bool lacks_room_for_its_entry() const;
   bool take(const wire::Batch& batch);
   bool take(const wire::Piece& piece);
   bool begin_repair(const wire::Welcome& welcome);
@@ -80,6 +83,7 @@ class Follower {
     std::optional<PieceReceiver> pieces;  // Set once it is welcomed.
     std::deque<Owed> owed;
     wire::Ack acked;
+    std::size_t unpaid = 0;  // Bytes of stream that it has taken with no room for them.
     std::size_t gained = 0;  // Bytes, since the last Advanced.
     bool caught_up = false;  // The same goes for this.
   } session_;

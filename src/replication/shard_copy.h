@@ -58,6 +58,8 @@ class ShardCopy {
   void set_short_of_memory(bool is_short);
   // The node's memory can hold no more data. A load then pauses, and a follower that is not in sync stops.
   void set_outgrown(bool outgrown);
+  // Until the next call, a follower that is not in sync takes in only as much stream as fits in this.
+  void set_free_memory(std::int64_t bytes);
   bool loading() const;  // From its own disk.
   std::size_t backlog_bytes() const;
   // Lowers Options::backlog_bytes, or raises it again. A quarter always stays, which is twice what a Brake

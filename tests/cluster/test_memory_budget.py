@@ -5,6 +5,7 @@ import os
 import re
 import socket
 import ssl
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -123,14 +124,49 @@ def test_a_copy_takes_no_more_data_than_its_memory_holds(make_cluster, in_contai
     replica.start()
     wait_until(lambda: is_too_small(cluster), "its report")
     assert int(replica.info()["budget_data"]) < small
-    if source == "the stream" and peak_memory(replica) >= small:
-        pytest.xfail("an open bug that depends on a race: a copy that catches up can pass its memory")
     assert peak_memory(replica) < small
     assert cluster.call("SET", "more", 1) == "OK"
 
     spare = cluster.add_node(rack=replica.rack)
     wait_until(lambda: spare in cluster.copies(), "a spare to take its place", 120)
     cluster.stop([replica])
+
+
+def leave_behind(cluster, writes):
+    """Returns a stopped replica that holds 30 MB, and lacks these writes."""
+    replica = cluster.replicas()[0]
+    for number in range(30):
+        assert cluster.call("SET", number, "v" * 1_000_000) == "OK"
+    cluster.wait_healthy()
+    cluster.stop([replica])
+    for key, size in writes:
+        assert cluster.call("SET", key, "w" * size) == "OK"
+    return replica
+
+
+@pytest.mark.slow
+def test_a_copy_that_catches_up_takes_in_no_value_that_it_could_not_apply(make_cluster, in_container):
+    cluster = make_cluster(shards=1, replicas=2)
+    replica = leave_behind(cluster, [("large", 50_000_000)])
+    replica.wrapper = in_container(128 << 20)
+    replica.start()
+    wait_until(lambda: is_too_small(cluster) or replica in cluster.copies(), "its report")
+    assert peak_memory(replica) < 128 << 20
+    assert is_too_small(cluster)
+
+
+@pytest.mark.slow
+def test_a_copy_with_a_slow_log_catches_up_within_its_memory(make_cluster, in_container, folder):
+    """Its data fits all along, but the stream that waits for its disk would not."""
+    library, source = folder / "slow_sync.so", Path(__file__).parents[2] / "bench" / "slow_sync.cpp"
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", library, source], check=True)
+    cluster = make_cluster(shards=1, replicas=2)
+    replica = leave_behind(cluster, [(number % 30, 1_000_000) for number in range(120)])
+    replica.wrapper = in_container(128 << 20)
+    replica.env = {"LD_PRELOAD": str(library), "SLOW_SYNC_US": "100000"}
+    replica.start()
+    wait_until(lambda: replica in cluster.copies(), "it to rejoin")
+    assert peak_memory(replica) < 128 << 20
 
 
 @pytest.mark.slow
