@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 WRITERS = Path(__file__).parent / "writers"
-PROGRAMS = Path(__file__).parents[2] / "build-clients" / "bin"  # `make client-test` installs them.
+PROGRAMS = Path(__file__).parents[2] / "build-clients" / "bin"  # `make clients` installs them.
 COMMANDS = {
     "redis-py": [PROGRAMS / "python", WRITERS / "writer.py"],
     **{name: ["node", WRITERS / "writer.js", name] for name in ("ioredis", "node-redis", "glide")},

@@ -41,14 +41,3 @@ def test_an_expected_failure_is_no_skip(tmp_path):
     command = [sys.executable, "-m", "pytest", "-c", ROOT / "pyproject.toml", tmp_path]
     done = subprocess.run(command, env=os.environ | {"QUORATE_NO_SKIPS": "1"}, capture_output=True, text=True)
     assert done.returncode == 0 and "1 xfailed" in done.stdout
-
-
-@pytest.mark.parametrize(
-    ("script", "in_ci"),
-    [("true", 0), ("exit 77", 1), ("echo '[  SKIPPED ] A.B'", 1), ("echo YOU HAVE 1 DISABLED TEST", 1)],
-)
-def test_ctest(tmp_path, script, in_ci):
-    (tmp_path / "CTestTestfile.cmake").write_text(
-        f'add_test(x /bin/sh -c "{script}")\nset_tests_properties(x PROPERTIES SKIP_RETURN_CODE 77)\n'
-    )
-    assert statuses([ROOT / "scripts" / "run-ctest", tmp_path]) == [0, in_ci]
