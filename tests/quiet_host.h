@@ -10,7 +10,6 @@ class QuietHost : public Host {
   bool out_of_memory() override { return false; }
   bool is_open(std::optional<Slot>, bool) override { return true; }
   void push(Session&, std::string_view) override {}
-  void broadcast(std::string_view, std::string_view, MessageId /*id*/) override {}
   void disconnect(Session&) override {}
   void log(std::string_view) override {}
 };

@@ -101,22 +101,17 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
                     MessageId id, Instant published_at) {
   resp::Buffer encoded;
   resp::Writer(encoded).bulks(message);
-  std::array<resp::Buffer, 3> with_ids;
+  resp::Buffer with_id;
   for (Session* session : subscribers) {
     // A gateway's client may have subscribed long before its link did.
     if (published_at < session->subscriptions->since && !(session->gateway && id.has_place())) continue;
     if (id.origin != 0) host_.guard_message(*session);
     if (session->gateway && id.origin != 0) {
-      constexpr std::size_t kSizes[] = {offsetof(MessageId, turn), sizeof(MessageId), sizeof(Trailer)};
-      const std::size_t form = !session->hears_turns                          ? 0
-                               : session->gateway_level < kThirdProtocolLevel ? 1
-                                                                              : 2;
-      resp::Buffer& with_id = with_ids[form];
       if (resp::Writer writer(with_id, resp::Protocol::kResp3); with_id.empty()) {
         const Trailer trailer{id, messaging::age_of(published_at, host_.clock())};
         writer.push(message.size() + 1);
         for (const std::string_view part : message) writer.bulk(part);
-        writer.bulk({reinterpret_cast<const char*>(&trailer), kSizes[form]});
+        writer.bulk({reinterpret_cast<const char*>(&trailer), sizeof trailer});
       }
       outlet_.push(*session, with_id.view());
       continue;

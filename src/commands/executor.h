@@ -215,7 +215,6 @@ class Executor {
   Need untagged_need(const Session& session, const Prepared& request);
 
   std::unique_ptr<Parts> parts_;
-  std::uint64_t broadcasts_ = 0;
   std::vector<Message>& messages_;  // Those of the parts.
 };
 

@@ -154,10 +154,7 @@ void Executor::send(const Message& message) {
     return parts_->channels.publish_to_shard(message.channel, message.text);
   }
   if (message.reach == Message::Reach::kNode) return deliver(message.channel, message.text);
-  if (parts_->host.pass_to_hub(message, true) || !parts_->host.may_broadcast(message.made_at)) return;
-  const MessageId id{parts_->options.seed | 1, ++broadcasts_, message.turn};
-  parts_->host.broadcast(message.channel, message.text, id);
-  deliver(message.channel, message.text, id);
+  if (!parts_->host.pass_to_hub(message, true)) deliver(message.channel, message.text, {.origin = 1});
 }
 
 void Executor::drop(const Message& message) {
@@ -169,7 +166,6 @@ void Executor::drop(const Message& message) {
     return parts_->tracker.send({{}, {readers.begin(), readers.end()}});
   }
   if (message.reach == kCluster && parts_->host.pass_to_hub(message, false)) return;
-  if (message.reach == kCluster) parts_->host.broadcast_loss(message.channel, message.made_at);
   parts_->channels.disconnect_audience(message.reach == kShard ? kShardChannel : kPlainChannel,
                                        message.channel, message.reach != kCluster);
 }

@@ -65,22 +65,15 @@ class Host {
     return entries;
   }
   // The writes before a classic message are committed, or else in doubt. Its hub passes it to
-  // Executor::deliver at each node that wants it. False below protocol level 3, where the next three do the
-  // work.
+  // Executor::deliver at each node that wants it. False if this node is in no cluster, and so has no hub.
   virtual bool pass_to_hub(const Message& /*message*/, bool /*may_leave*/) { return false; }
-  // Whether a PUBLISH that has waited for its writes since then could still keep its publisher's order.
-  virtual bool may_broadcast(Instant /*made_at*/) { return true; }
-  // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
-  virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
-  // Has the other nodes close the subscribers of a PUBLISH that will never leave.
-  virtual void broadcast_loss(std::string_view /*channel*/, Instant /*made_at*/) {}
   // Whether the channel's hub has begun to send every message for this name, which the channel matches.
   virtual bool hears(std::string_view /*name*/, bool /*pattern*/, std::string_view /*channel*/) {
     return true;
   }
   // In each lane, this name's subscribers have had all messages up to that place, and will have all later
-  // ones. None below protocol level 3.
-  virtual std::optional<Places> covered(std::string_view /*name*/, bool /*pattern*/) { return std::nullopt; }
+  // ones.
+  virtual Places covered(std::string_view /*name*/, bool /*pattern*/) { return {}; }
   // A classic channel or pattern now has this many subscribers on this node.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t /*subscribers*/) {}
   // Of this node's messages up to this number, or with 0 of all: the last one's number, or 0 once they have
@@ -88,10 +81,7 @@ class Host {
   virtual std::uint64_t undelivered(std::uint64_t /*through*/) { return 0; }
   // 0 once this node has all that these lanes' hubs had passed on by the time `mark`, or with 0 by now, and
   // they have passed on all of its own. Else the mark to ask about again.
-  // Its map must be so recent that the epochs of those hubs' shards add up to `epochs`.
-  virtual std::uint64_t unheard(Lanes /*lanes*/, std::uint64_t /*epochs*/, std::uint64_t /*mark*/) {
-    return 0;
-  }
+  virtual std::uint64_t unheard(Lanes /*lanes*/, std::uint64_t /*mark*/) { return 0; }
   // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
   // reach.
   virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }

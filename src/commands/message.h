@@ -24,21 +24,20 @@ using Places = std::array<messaging::Place, kMessageLanes>;
 // Tells one PUBLISH from another wherever it arrives, for gateways, which move subscribers from node to node.
 // One origin's messages reach every node in order if their channels are in the same lane.
 struct MessageId {
-  // From protocol level 3 on, the origin is even, and stands for a lane and its hub's epoch.
+  // The origin is even, and stands for a lane and its hub's epoch.
   static MessageId at(messaging::Place place, messaging::Lane lane, Turn turn) {
     return {(place.epoch.value * kMessageLanes + lane) * 2, place.number, turn};
   }
   bool has_place() const { return origin != 0 && origin % 2 == 0; }
   messaging::Place place() const { return {Epoch(origin / 2 / kMessageLanes), number}; }
 
-  // At level 2 it is odd, and stands for the run of the node where the message was published. It is 0 if the
-  // message goes to no other node.
+  // It is 1 at a node that is in no cluster, and 0 for a notification or a shard channel's message.
   std::uint64_t origin = 0;
   std::uint64_t number = 0;  // Rises with each.
   Turn turn;
 };
 
-// The last element of a classic message on a gateway's link. A link of protocol level 2 gets only the id.
+// The last element of a classic message on a gateway's link.
 struct Trailer {
   MessageId id;
   std::uint64_t age_micros = 0;  // At least.

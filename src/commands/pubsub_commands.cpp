@@ -145,17 +145,14 @@ void handed(Call& call) {
 void heard(Call& call) {
   if (!call.session.gateway) return call.fail(kOnlyForGateways);
   const auto lanes = call.integer_between(2, 0, kAllLanes);
-  const auto epochs = lanes ? call.non_negative(3) : std::nullopt;
-  const auto mark = epochs ? call.non_negative(4) : std::nullopt;
-  if (mark)
-    call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *epochs, *mark)));
+  const auto mark = lanes ? call.non_negative(4) : std::nullopt;
+  if (mark) call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *mark)));
 }
 
 void covered(Call& call) {
   if (!call.session.gateway) return call.fail(kOnlyForGateways);
-  const std::optional<Places> places = call.executor.host().covered(call[3], call.is(2, "psubscribe"));
-  if (!places) return call.fail("ERR Messages have no places below protocol level 3");
-  call.reply.bulk({reinterpret_cast<const char*>(places->data()), sizeof *places});
+  const Places places = call.executor.host().covered(call[3], call.is(2, "psubscribe"));
+  call.reply.bulk({reinterpret_cast<const char*>(places.data()), sizeof places});
 }
 
 constexpr Flags kListening = kNoScript | kSubscribed;
@@ -190,8 +187,7 @@ constexpr Command kPubsubCommands[] = {
      unsubscribe_from_events, "pattern", "For gateways: ends a GATEWAY ESUBSCRIBE."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
-    {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard,
-     "lanes epochs mark",
+    {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard, "lanes 0 mark",
      "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
      "mark to ask about again. 0 is now."},
     {"gateway|patterns", 2, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, digest_patterns, "",

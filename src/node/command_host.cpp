@@ -94,21 +94,6 @@ void CommandHost::guard_message(commands::Session& subscriber) {
   parts_.dispatcher.guard_message(static_cast<Connection&>(subscriber));
 }
 
-bool CommandHost::may_broadcast(Instant made_at) {
-  Broadcaster* const broadcaster = parts_.messenger.broadcaster();
-  return broadcaster == nullptr || broadcaster->admit(made_at);
-}
-
-void CommandHost::broadcast(std::string_view channel, std::string_view message, commands::MessageId id) {
-  if (Broadcaster* const broadcaster = parts_.messenger.broadcaster())
-    broadcaster->publish(channel, message, id);
-}
-
-void CommandHost::broadcast_loss(std::string_view channel, Instant made_at) {
-  if (Broadcaster* const broadcaster = parts_.messenger.broadcaster())
-    broadcaster->tell_of_loss(channel, made_at);
-}
-
 std::string CommandHost::describe(const commands::Session& session) {
   return std::string(os::trimmed(describe_client(static_cast<const Connection&>(session))));
 }

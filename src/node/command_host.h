@@ -54,21 +54,18 @@ class CommandHost final : public FamilyHost {
   bool pass_to_hub(const commands::Message& message, bool may_leave) override {
     return parts_.messenger.pass_to_hub(message, may_leave);
   }
-  bool may_broadcast(Instant made_at) override;
-  void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
-  void broadcast_loss(std::string_view channel, Instant made_at) override;
   bool hears(std::string_view name, bool pattern, std::string_view channel) override {
     return parts_.messenger.hears(name, pattern, channel);
   }
-  std::optional<commands::Places> covered(std::string_view name, bool pattern) override {
+  commands::Places covered(std::string_view name, bool pattern) override {
     return parts_.messenger.covered(name, pattern);
   }
   void interest(std::string_view name, bool pattern, std::size_t subscribers) override {
     parts_.messenger.interest(name, pattern, subscribers);
   }
   std::uint64_t undelivered(std::uint64_t through) override { return parts_.messenger.undelivered(through); }
-  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) override {
-    return parts_.messenger.unheard(lanes, epochs, mark);
+  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark) override {
+    return parts_.messenger.unheard(lanes, mark);
   }
   bool was_handed_over(Slot slot) override { return parts_.slot_history.was_handed_over(slot); }
   bool follows(Slot slot, Epoch epoch) override { return parts_.slot_history.follows(slot, epoch); }

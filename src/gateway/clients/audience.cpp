@@ -21,8 +21,7 @@ Command* ask_for_audience(const Call& call, std::string_view channel) {
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return nullptr;
   Command& count = call.aside(hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
-  // From the third level on, the message's own reply may wait for that hub too.
-  if (call.parts.dialler.level >= kThirdProtocolLevel) count.hasty_wait = kLongestQueue;
+  count.hasty_wait = kLongestQueue;  // The message's own reply may wait for that hub too.
   return &count;
 }
 

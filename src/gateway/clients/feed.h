@@ -109,7 +109,7 @@ class Subscriber::Feed final : public Link {
   }
 
   // Once its node has confirmed a twin: that node has had no notifications in this run.
-  bool is_mute() const { return !notifying && !lacks_twins; }
+  bool is_mute() const { return !notifying; }
 
   void ask_for_places(const Key& key) {
     request({"GATEWAY", "COVERED", kSubscribe[index_of(key.first)], key.second},
@@ -131,8 +131,6 @@ class Subscriber::Feed final : public Link {
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   Instant left_at;        // When the first of those moved.
   bool wanted = true;
-  bool lacks_twins =
-      false;  // Its node is older than 0.3.1, so a pattern itself must bring its notifications.
   Eviction eviction;
   std::multiset<Slot> owes_events_of;  // Its node has ceased to serve them, and has not answered since.
 

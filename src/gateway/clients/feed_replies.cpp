@@ -10,7 +10,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   std::string_view left = reply;
   std::array<resp::Token, 3> tokens;  // The header, the word and the channel.
   for (resp::Token& token : tokens) resp::read_token(left, token);
-  bool error = tokens[0].type == resp::Type::kError;
+  const bool error = tokens[0].type == resp::Type::kError;
   if (reply.starts_with('>') && tokens[1].text == "lost") return user_.on_subscription_broken();
   if (reply.starts_with('>') && tokens[1].text == "notifying") {
     feed.notifying = owner_.lookout.found_events = true;
@@ -31,7 +31,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
       if (!has_id && is_early(entry->second)) return;
       if (kind == ChannelKind::kEvents)
         return user_.on_message(tokens[0].integer, std::string(elements).replace(elements.find('e'), 1, "p"));
-      if (!has_id && kind == ChannelKind::kPattern && !feed.lacks_twins &&
+      if (!has_id && kind == ChannelKind::kPattern &&
           entries_.contains({ChannelKind::kEvents, entry->first.second}))
         return;
       resp::Token channel = tokens[2];
@@ -80,11 +80,6 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   }
   if (!asked.subscribes) return;
 
-  if (error && asked.key.first == ChannelKind::kEvents &&
-      tokens[0].text.starts_with("ERR unknown subcommand")) {
-    feed.lacks_twins = true;
-    error = false;
-  }
   // That node closes the link, and a spare can wait for room.
   if (error && tokens[0].text == kFull && !entry->second.feeds[&feed].needed) return;
   // A replica learns of a promotion after its primary, so a spare does not speak for the cluster's role.

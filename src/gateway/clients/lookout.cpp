@@ -15,8 +15,7 @@ void Subscriber::share_lookout() {
     const auto is_mute = [](const auto& placed) {
       return !placed.second.needed || (placed.second.confirmed && placed.first->is_mute());
     };
-    lookout.found_all_mute = twin.placed && !twin.feeds.empty() && std::ranges::all_of(twin.feeds, is_mute) &&
-                             dialler_.level >= kFourthProtocolLevel;
+    lookout.found_all_mute = twin.placed && !twin.feeds.empty() && std::ranges::all_of(twin.feeds, is_mute);
     has_rested_ &= !lookout.found_all_mute;
   }
   const bool may_rest = lookout.holder != this && (resting_ || lookout.found_all_mute);

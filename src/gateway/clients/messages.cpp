@@ -42,12 +42,6 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   const Instant now = dialler_.host.now();
   const Message message{id, dialler_.real_time() - Duration(age_micros), commands::lane_of(channel),
                         count - 1, std::hash<std::string_view>()(channel)};
-  // Below protocol level 3 messages have no places, and only one feed's count.
-  if (!id.has_place()) {
-    const auto counts = [&](const auto& each) { return each.second.is_whole(entry.lanes); };
-    if (std::ranges::find_if(entry.feeds, counts) == placed) deliver(entry, message, elements);
-    return;
-  }
   if (messaging::has_lane(placement.joined, message.lane) || QUORATE_BROKEN("P2_feed_joins")) {
     deliver(entry, message, elements);
   } else {
@@ -76,14 +70,11 @@ void Subscriber::locate_feeds(const Key& key, Entry& entry) {
   if (joining) retry_soon();
 }
 
-// The answer comes behind all of the node's messages up to those places. It is empty below protocol level 3.
+// The answer comes behind all of the node's messages up to those places.
 void Subscriber::take_places(const Key& key, Entry& entry, Placement& placement, std::string_view places) {
   if (!std::exchange(placement.asking, false)) return;
   placement.located = true;
-  if (places.size() != sizeof(commands::Places)) {
-    if (entry.awaited && placement.needed && !entry.has_whole_feed()) placement.joined = commands::kAllLanes;
-    return;
-  }
+  if (places.size() != sizeof(commands::Places)) return;
   const auto reached = load<commands::Places>(places.data());
   for (Lane lane = 0; lane < reached.size(); ++lane) {
     // A client that still waits for its confirmation is owed nothing.
@@ -132,20 +123,10 @@ void Subscriber::close_if_held_too_long(const Entry& entry, Instant now) {
 
 void Subscriber::deliver(Entry& entry, const Message& message, std::string_view elements) {
   const commands::MessageId id = message.id;
-  if (id.has_place() && !entry.heard[message.lane].advance(id.place()) && !QUORATE_BROKEN("late_message"))
-    return;
+  if (!entry.heard[message.lane].advance(id.place()) && !QUORATE_BROKEN("late_message")) return;
   if (is_early(entry) || (!messaging::has_lane(entry.begun, message.lane) && message.made_at < entry.since))
     return;
   entry.begun |= 1 << message.lane;
-  if (!id.has_place()) {
-    const auto [last, fresh] = entry.last_numbers.try_emplace({id.origin, message.lane}, id.number);
-    if (fresh) {
-      entry.bytes += kOverhead;
-      bytes_ += kOverhead;
-    } else if (id.number <= std::exchange(last->second, id.number)) {
-      return user_.on_subscription_broken();
-    }
-  }
   bytes_ -= entry.order.bytes();
   const bool in_order = entry.order.admit(message.channel, id.turn);
   bytes_ += entry.order.bytes();

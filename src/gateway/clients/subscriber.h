@@ -166,8 +166,6 @@ class Subscriber {
     commands::Lanes begun = 0;    // The client has had a message of these, and so must have all that follow.
     std::array<messaging::GapDetector, commands::kMessageLanes> heard;
     commands::PublisherOrder order{800};  // A node that joined late has not seen the earlier turns.
-    // Below protocol level 3: the number of each origin's last message in each lane.
-    std::map<std::pair<std::uint64_t, messaging::Lane>, std::uint64_t> last_numbers;
   };
 
   std::vector<Source> sources_of(const Key& key) const;

@@ -110,7 +110,8 @@ class Links::Link final : public net::Stream {
     if (bytes.size() < sizeof(Hello)) return 0;
     if (bytes.size() > sizeof(Hello)) return refuse("it is not a node, or its tls setting differs");
     const auto hello = load<Hello>(bytes.data());
-    if (hello.magic != Hello{}.magic || static_cast<std::size_t>(hello.purpose) >= kPurposeNames.size())
+    if (hello.magic != Hello{}.magic || static_cast<std::size_t>(hello.purpose) >= kPurposeNames.size() ||
+        links_.users_[static_cast<std::size_t>(hello.purpose)] == nullptr)
       return refuse("it is not a node");
     if (const ProtocolLevel level = std::max(hello.level, Hello::kLevelZero) - Hello::kLevelZero;
         level < links_.level_)

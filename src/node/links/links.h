@@ -22,10 +22,10 @@ namespace quorate::node {
 
 using replication::LinkId;
 
-// kBroadcast carries messages at protocol level 2, and kMessages from level 3 on.
-enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads, kShared, kVouch, kMessages };
-inline constexpr std::array kPurposeNames = {"replication", "pubsub", "events", "reads",
-                                             "shared",      "vouch",  "pubsub"};
+// These numbers are on the wire.
+enum class Purpose : std::uint8_t { kReplication, kEvents = 2, kReads, kShared, kVouch, kMessages };
+inline constexpr std::array kPurposeNames = {"replication", "",      "events", "reads",
+                                             "shared",      "vouch", "pubsub"};
 
 // Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
 // close.
@@ -110,7 +110,7 @@ class Links {
   Stats& stats_;
   ClusterId cluster_;
   NodeId self_;
-  ProtocolLevel level_ = kFirstProtocolLevel;  // In force.
+  ProtocolLevel level_ = kFourthProtocolLevel;  // In force.
   std::array<LinkUser*, kPurposeNames.size()> users_{};
   std::size_t secrets_accepted_ = 1;
   LinkId last_id_;

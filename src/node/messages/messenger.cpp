@@ -21,10 +21,8 @@ bool is_classic(const Message& message) { return message.reach == Message::Reach
 
 }  // namespace
 
-Messenger::Messenger(Parts parts, Broadcaster::SeemedDeadSince seemed_dead_since)
-    : parts_(parts),
-      exchange_(*this, parts.data.store().ledger(), os::entropy()),
-      second_level_(parts.links, parts.executor, parts.stats, std::move(seemed_dead_since)) {
+Messenger::Messenger(Parts parts)
+    : parts_(parts), exchange_(*this, parts.data.store().ledger(), os::entropy()) {
   parts_.links.set_user(Purpose::kMessages, *this);
   exchange_.follow_map({.down = messaging::kAllLanes}, os::now());
 }
@@ -33,8 +31,7 @@ Messenger::Messenger(Parts parts, Broadcaster::SeemedDeadSince seemed_dead_since
 
 void Messenger::update(const cluster::Routing& routing) {
   const Instant now = os::now();
-  if (routing.cluster && routing.level >= kThirdProtocolLevel) rise(now);
-  if (routing.cluster && !risen_) second_level_.update(routing);
+  in_cluster_ |= static_cast<bool>(routing.cluster);
   follow_map(now);
   shard_losses_.update(routing, now);
   close_for_losses(now);
@@ -48,23 +45,16 @@ void Messenger::close_for_losses(Instant now) {
 // subscribers wait for. A spare may be late to learn its role, and so the primaries tell of a loss.
 void Messenger::close_subscribers(Instant now) {
   parts_.executor.parts().channels.disconnect_all();
-  if (risen_ && parts_.replica.leading()) exchange_.tell_of_loss(messaging::kAllLanes, now);
-}
-
-void Messenger::rise(Instant now) {
-  if (std::exchange(risen_, true)) return;
-  second_level_.end();
-  exchange_.tell_of_loss(second_level_.take_lost_lanes(), now);
-  follow_map(now);
+  if (in_cluster_ && parts_.replica.leading()) exchange_.tell_of_loss(messaging::kAllLanes, now);
 }
 
 // While it has no hubs, the Exchange confirms subscriptions at once, and closes them later if they have
 // missed any message.
 void Messenger::follow_map(Instant now) {
   const cluster::Routing& routing = parts_.service.router.routing();
-  messaging::Exchange::Map map{.down = risen_ && !routing.shards.empty() ? commands::Lanes()
-                                                                         : messaging::kAllLanes};
-  for (Lane lane = 0; risen_ && lane < messaging::kLanes; ++lane) {
+  messaging::Exchange::Map map{.down = in_cluster_ && !routing.shards.empty() ? commands::Lanes()
+                                                                              : messaging::kAllLanes};
+  for (Lane lane = 0; in_cluster_ && lane < messaging::kLanes; ++lane) {
     const cluster::Routing::Shard* const shard = routing.owner(messaging::slot_of_hub(lane));
     if (shard == nullptr) continue;
     map.self = routing.nodes[routing.self].address;
@@ -77,7 +67,8 @@ void Messenger::follow_map(Instant now) {
 
 // A new primary's ledger is whole once its gate has been open.
 void Messenger::follow_shard(Instant now) {
-  const replication::View* const view = risen_ && parts_.replica.leading() ? parts_.replica.view() : nullptr;
+  const replication::View* const view =
+      in_cluster_ && parts_.replica.leading() ? parts_.replica.view() : nullptr;
   if ((view != nullptr ? view->epoch : Epoch()) == led_) return;
   const bool whole = view != nullptr && (led_.value >= view->tenure.value || is_open(kLibrarySlot, false));
   if (!whole && !led_) return;
@@ -87,16 +78,10 @@ void Messenger::follow_shard(Instant now) {
 }
 
 Instant Messenger::tick(Instant now) {
-  if (second_level_.has_heard_of_rise()) rise(now);
-  if (const commands::Lanes lost = second_level_.take_lost_lanes()) exchange_.tell_of_loss(lost, now);
   follow_shard(now);
   close_for_losses(now);
-  const Instant due = std::min({exchange_.tick(now), second_level_.tick(now), shard_losses_.due()});
+  const Instant due = std::min(exchange_.tick(now), shard_losses_.due());
   return std::exchange(wants_turn_, false) ? now : due;
-}
-
-bool Messenger::flushed() {
-  return broadcaster() != nullptr ? broadcaster()->flushed() : !exchange_.has_own_messages();
 }
 
 // A restore, a migration or a standby withholds keys, and messages are none.
@@ -123,9 +108,7 @@ void Messenger::begin_round(messaging::Round round) {
 // ---- Publishing ----
 
 // A node that waits to join a cluster has no hub yet, but its messages are that cluster's.
-bool Messenger::uses_exchange() const {
-  return risen_ || (!parts_.service.router.routing().cluster && !parts_.settings.join.empty());
-}
+bool Messenger::uses_exchange() const { return in_cluster_ || !parts_.settings.join.empty(); }
 
 // A script or transaction may write, and is never refused for another shard's sake. A gateway's PUBLISH is
 // kept as theirs are, but only for as long as a direct one would wait.
@@ -181,7 +164,7 @@ bool Messenger::pass_to_hub(const Message& message, bool may_leave) {
     may_leave && !message.dropped
         ? exchange_.publish(message.channel, message.text, message.turn, message.ticket, message.made_at, now)
         : settle(message.ticket, false);
-  } else if (risen_) {  // It was made before the level rose.
+  } else if (in_cluster_) {  // It was made before this node had a cluster.
     exchange_.tell_of_loss(messaging::lanes_of(message.channel, false), now);
   } else {
     return false;
@@ -196,15 +179,12 @@ void Messenger::settle(messaging::Ticket ticket, bool succeeded) {
 }
 
 std::uint64_t Messenger::undelivered(std::uint64_t through) {
-  if (broadcaster() != nullptr) return broadcaster()->undelivered(through);
   const messaging::Serial mark = std::min(through != 0 ? through : UINT64_MAX, exchange_.mark());
   return exchange_.awaits_hub(mark, os::now() - kWaitForHubsTaking) ? mark : 0;
 }
 
 std::size_t Messenger::audience_beyond(ShardId shard, std::string_view channel) const {
-  const Broadcaster* const broadcaster = second_level_.broadcaster();
-  return broadcaster != nullptr ? broadcaster->hub().audience_beyond(shard, channel)
-                                : exchange_.audience_beyond(shard, channel);
+  return exchange_.audience_beyond(shard, channel);
 }
 
 // ---- Listening ----
@@ -212,11 +192,6 @@ std::size_t Messenger::audience_beyond(ShardId shard, std::string_view channel) 
 // A client expects every message that is published after it has seen its subscription confirmed.
 void Messenger::interest(std::string_view name, bool pattern, std::size_t subscribers) {
   parts_.dispatcher.await_hubs(exchange_.want(name, pattern, subscribers, parts_.dispatcher.ticket()), 0);
-  if (broadcaster() != nullptr && broadcaster()->set_interest(name, pattern, subscribers) &&
-      subscribers > 0) {
-    parts_.dispatcher.await_hubs(1, 0);
-    second_level_.await_settling([this, ticket = parts_.dispatcher.ticket()] { settle(ticket, true); });
-  }
 }
 
 bool Messenger::hears(std::string_view name, bool pattern, std::string_view channel) const {
@@ -233,15 +208,13 @@ void Messenger::deliver(const messaging::Post& post, messaging::Place place, Ins
                           made_at);
 }
 
-std::uint64_t Messenger::unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) {
-  if (broadcaster() != nullptr) return broadcaster()->unheard(lanes, epochs, mark);
+std::uint64_t Messenger::unheard(commands::Lanes lanes, std::uint64_t mark) {
   mark = std::min(mark != 0 ? mark : UINT64_MAX, exchange_.mark());
   return exchange_.catch_up(lanes, mark) ? 0 : mark;
 }
 
 // It also asks the hubs for heartbeats, so that the next answer is later.
-std::optional<commands::Places> Messenger::covered(std::string_view name, bool pattern) {
-  if (!risen_) return std::nullopt;
+commands::Places Messenger::covered(std::string_view name, bool pattern) {
   exchange_.catch_up(messaging::lanes_of(name, pattern), exchange_.mark());
   commands::Places places;
   for (Lane lane = 0; lane < messaging::kLanes; ++lane)
@@ -259,10 +232,8 @@ void Messenger::send(messaging::LinkId link, std::string_view frame) {
   send_sized(parts_.links, LinkId(link.value), frame);
 }
 
-// Only a node that knows level 3 to be in force opens such a link.
 std::size_t Messenger::on_link_input(LinkId link, std::string_view bytes) {
   const Instant now = os::now();
-  rise(now);
   return take_sized(
       bytes, [&](std::string_view frame) { exchange_.received(messaging::LinkId(link.value), frame, now); });
 }

@@ -1,12 +1,11 @@
 // Carries classic PUBLISH between this node's clients and the other nodes. It drives the node's Exchange with
-// the links, the shard and the clock. Until protocol level 3 is in force, a Broadcaster does the work
-// instead.
+// the links, the shard and the clock.
 #pragma once
 
 #include "keyspace/keyspace.h"
 #include "messaging/exchange.h"
 #include "node/clients/dispatcher.h"
-#include "node/messages/second_level/second_level.h"
+#include "node/links/links.h"
 #include "node/messages/shard_losses.h"
 
 namespace quorate::node {
@@ -24,14 +23,14 @@ class Messenger final : messaging::Host, LinkUser {
     Stats& stats;
   };
 
-  Messenger(Parts parts, Broadcaster::SeemedDeadSince seemed_dead_since);
+  explicit Messenger(Parts parts);
 
   void update(const cluster::Routing& routing);
   // Call it before and after each of the ShardCopy's turns, and after clients have run or gone. Returns when
   // the next turn is due for its sake.
   Instant tick(Instant now);
   // Whether the hubs have all that would end with this process.
-  bool flushed();
+  bool flushed() const { return !exchange_.has_own_messages(); }
   void close_subscribers(Instant now);  // The cluster has stopped being the source.
 
   // These follow commands::Host.
@@ -41,12 +40,9 @@ class Messenger final : messaging::Host, LinkUser {
   void interest(std::string_view name, bool pattern, std::size_t subscribers);
   bool hears(std::string_view name, bool pattern, std::string_view channel) const;
   std::uint64_t undelivered(std::uint64_t through);
-  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark);
-  std::optional<commands::Places> covered(std::string_view name, bool pattern);
+  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark);
+  commands::Places covered(std::string_view name, bool pattern);
   std::size_t audience_beyond(ShardId shard, std::string_view channel) const;
-
-  // Null unless protocol level 2 is in force.
-  Broadcaster* broadcaster() { return second_level_.broadcaster(); }
 
  private:
   messaging::LinkId connect(const Address& node) override;
@@ -70,15 +66,13 @@ class Messenger final : messaging::Host, LinkUser {
 
   bool uses_exchange() const;
   void close_for_losses(Instant now);
-  void rise(Instant now);
   void follow_map(Instant now);
   void follow_shard(Instant now);
   std::optional<Slot> slot_for_messages(std::string_view entries) const;
 
   const Parts parts_;
   messaging::Exchange exchange_;
-  SecondLevel second_level_;
-  bool risen_ = false;   // To level 3.
+  bool in_cluster_ = false;
   Epoch led_;            // In which this node leads its shard, as the Exchange has been told.
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;

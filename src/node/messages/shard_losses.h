@@ -18,7 +18,7 @@ class ShardLosses {
       const cluster::Routing::Shard& shard = *updated;
       Tenure& known = recoveries_.try_emplace(shard.id, shard.recovery).first->second;
       recovered_ |= std::exchange(known, shard.recovery) < shard.recovery;
-      if (shard.state != cluster::Routing::Shard::State::kDown || routing.level < kThirdProtocolLevel) {
+      if (shard.state != cluster::Routing::Shard::State::kDown) {
         outages_.erase(shard.id);
         continue;
       }

@@ -30,21 +30,16 @@ void Cluster::pass_on(NodeNumber from, NodeNumber to, Task arrival) {
   stage_.after(last - stage_.now(), std::move(arrival));
 }
 
-// At level 3 a hub puts all messages in one order, and then each node gets them as late as it may.
+// A hub puts all messages in one order, and then each node gets them as late as it may.
 void Cluster::carry(const Node& origin, const std::string& channel, const std::string& text,
                     commands::MessageId id) {
   left_at_[text] = stage_.now();
-  const auto spread = [=, this](NodeNumber from, commands::MessageId known_as) {
-    messages_[text] = known_as;
-    for (const auto& node : nodes_) {
-      if (node->number != from)
-        pass_on(from, node->number, [=, &to = *node] { to.deliver(channel, text, known_as); });
-    }
-  };
-  if (origin.level < kThirdProtocolLevel) return spread(origin.number, id);
   pass_on(origin.number, kNobody, [=, this] {
     const messaging::Place place{Epoch(1), messages_.size() + 1};
-    spread(kNobody, commands::MessageId::at(place, commands::lane_of(channel), id.turn));
+    const auto known_as = messages_[text] =
+        commands::MessageId::at(place, commands::lane_of(channel), id.turn);
+    for (const auto& node : nodes_)
+      pass_on(kNobody, node->number, [=, &to = *node] { to.deliver(channel, text, known_as); });
   });
 }
 
@@ -164,10 +159,6 @@ void Cluster::move_slots(Truth& from, Truth& to, SlotSet slots) {
   });
 }
 
-void Cluster::stay_at_second_level() {
-  for (const auto& node : nodes_) node->level = kSecondProtocolLevel;
-}
-
 void Cluster::wake_waiters_at_once() {
   for (const auto& node : nodes_) node->wakes_at_once = true;
 }
@@ -224,7 +215,6 @@ void Cluster::strike(Duration longest, bool harsh) {
   if (kind == 8) return primary.forget_sessions();
   if (truth.busy) return;
   // Below protocol level 3 a subscriber has no spare link.
-  feeds_harmed_ += (kind == 2 || kind == 3) && !has_places() ? 1 : 0;
   if (kind == 2) {
     fail_over(truth, length / 2, length / 2);
     const auto covers = [&](const auto& node) {

@@ -25,9 +25,6 @@ class Cluster {
   resp::Reply read(const std::vector<std::string>& command);
   resp::Reply read_at(unsigned shard, const std::vector<std::string>& command);
 
-  // As in a cluster that still has nodes of the last release.
-  void stay_at_second_level();
-
   // For scenarios, which choose their own faults.
   void wake_waiters_at_once();
   void lose_replies(Duration length);
@@ -58,7 +55,6 @@ class Cluster {
   // or close their subscriber, but must neither repeat them nor pass them on out of order.
   void lose_order() { keeps_order_ = false; }
   bool keeps_order() const { return keeps_order_; }
-  bool has_places() const { return nodes_.front()->level >= kThirdProtocolLevel; }
 
  private:
   struct Truth {

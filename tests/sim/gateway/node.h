@@ -56,9 +56,9 @@ class Node final : public commands::Host {
 
   const NodeNumber number;
   std::function<void(std::string channel, std::string message, commands::MessageId)>
-      carry;                                  // To the other nodes.
-  ProtocolLevel level = kThirdProtocolLevel;  // That it tells gateways.
-  Epoch own_epoch;                            // Its shard's, while it leads.
+      carry;                                       // To the other nodes.
+  ProtocolLevel level = highest_protocol_level();  // That it tells gateways.
+  Epoch own_epoch;                                 // Its shard's, while it leads.
   bool up = true;
   bool refuses_writes = false;
   bool is_full = false;
@@ -97,20 +97,14 @@ class Node final : public commands::Host {
   bool out_of_memory() override { return is_full; }
   bool is_open(std::optional<Slot> slot, bool write) override;
   void push(commands::Session& session, std::string_view message) override;
-  void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override {
-    note_given(message, id);
-    carry(std::string(channel), std::string(message), id);
-  }
   void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
     listens_since = subscribers > 0 ? stage_.now() : kNever;
   }
   bool pass_to_hub(const commands::Message& message, bool /*may_leave*/) override {
-    if (level >= kThirdProtocolLevel) carry(message.channel, message.text, {.turn = message.turn});
-    return level >= kThirdProtocolLevel;
+    carry(message.channel, message.text, {.turn = message.turn});
+    return true;
   }
-  std::optional<commands::Places> covered(std::string_view /*name*/, bool /*pattern*/) override {
-    return level >= kThirdProtocolLevel ? std::optional(places_) : std::nullopt;
-  }
+  commands::Places covered(std::string_view /*name*/, bool /*pattern*/) override { return places_; }
   void disconnect(commands::Session& session) override;
   void log(std::string_view /*line*/) override {}
 

@@ -8,7 +8,7 @@ namespace quorate::sim::gateways {
 namespace {
 
 Result run_seed(std::uint64_t seed, Detail detail) {
-  Result result = run_trial(seed, detail, {.at_second_level = seed % 4 == 0});
+  Result result = run_trial(seed, detail, {.at_fourth_level = seed % 4 == 0});
   for (const auto run : {run_scenarios, run_flood, run_caching_scenarios}) {
     if (result.violation || (run != run_scenarios && seed % 4 != 0)) break;
     const Result more = run(seed, detail);
@@ -38,21 +38,16 @@ TEST(Gateways, KeepOrderThoughNodesLoseIt) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) expect_pass(seed, {.keeps_order = false});
 }
 
-TEST(Gateways, KeepOrderThoughNodesOfTheSecondLevelLoseIt) {
-  for (std::uint64_t seed = 1; seed <= 100; ++seed)
-    expect_pass(seed, {.at_second_level = true, .keeps_order = false});
-}
-
 TEST(Gateways, KeepEveryRuleWhileOneReplacesTheOther) {
   const auto [first, last] = chosen_seeds(150);
   for (std::uint64_t seed = first; seed <= last; ++seed)
-    expect_pass(seed, {.at_second_level = seed % 4 == 0, .replacing = true});
+    expect_pass(seed, {.at_fourth_level = seed % 4 == 0, .replacing = true});
 }
 
 TEST(Gateways, KeepEveryRuleForASubscriberOfBothKinds) {
   const auto [first, last] = chosen_seeds(400);
   for (std::uint64_t seed = first; seed <= last; ++seed)
-    expect_pass(seed, {.at_second_level = seed % 4 == 0, .one_subscriber = true});
+    expect_pass(seed, {.at_fourth_level = seed % 4 == 0, .one_subscriber = true});
 }
 
 TEST(Gateways, ReplayExactly) { expect_exact_replay(run_seed); }

@@ -19,7 +19,8 @@ class Trial {
         harsh_(stage.random.chance(0.6)),
         latency_(stage.any_scale(50us, 2ms)),
         cluster_(stage, 2 + stage.random.below(2), latency_) {
-    if (variant.at_second_level) cluster_.stay_at_second_level();
+    if (variant.at_fourth_level)
+      cluster_.for_each_node([](Node& node) { node.level = kFourthProtocolLevel; });
     if (!variant.keeps_order) cluster_.lose_order();
     for (std::uint64_t count = 2 + stage.random.below(4); keys_.size() < count;)
       keys_.push_back(fmt::format("{{{}}}", stage.random()));
@@ -144,7 +145,7 @@ class Trial {
   }
 
   // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
-  // failure is no reason, except below protocol level 3, or if that node fed it a shard channel.
+  // failure is no reason, unless that node fed it a shard channel.
   void subscribe() {
     if (!one_subscriber_) subscribe_to_shard();
     if (subscriber_ != nullptr && subscriber_->connected()) return;

@@ -14,7 +14,7 @@ struct Result {
 };
 
 struct Variant {
-  bool at_second_level = false;
+  bool at_fourth_level = false;
   bool keeps_order = true;
   bool replacing = false;
   bool one_subscriber = false;  // It has both the classic channel and the shard channel.

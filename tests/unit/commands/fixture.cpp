@@ -75,8 +75,9 @@ void CommandTest::push(Session& session, std::string_view message) {
   static_cast<Client&>(session).output.append(message);
 }
 
-void CommandTest::broadcast(std::string_view channel, std::string_view message, MessageId /*id*/) {
-  broadcasts.push_back(std::string(channel) + ":" + std::string(message));
+bool CommandTest::pass_to_hub(const Message& message, bool may_leave) {
+  if (may_leave) broadcasts.push_back(message.channel + ":" + message.text);
+  return false;
 }
 
 void CommandTest::dispatch(Client& client, const Prepared& request) {

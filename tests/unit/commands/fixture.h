@@ -61,7 +61,7 @@ class CommandTest : public ::testing::Test, public Host {
     return slot ? db.served().contains(*slot) && !stopped.contains(*slot) : stopped.empty();
   }
   void push(Session& session, std::string_view message) override;
-  void broadcast(std::string_view channel, std::string_view message, MessageId /*id*/) override;
+  bool pass_to_hub(const Message& message, bool may_leave) override;
   void disconnect(Session& session) override { static_cast<Client&>(session).disconnected = true; }
   void log(std::string_view line) override { logged.emplace_back(line); }
 
