@@ -5,7 +5,7 @@
  * it. A replica may die at any time, and `quorate recover` may later bring its copy back. A source may take a third
  * cluster for its standby, after which its pairing no longer names the other side.
  *
- * FORCED lets promotions skip the other side. SILENCE lets a restarted side give up waiting. */
+ * FORCED lets promotions skip the other side. */
 #include "common.h"
 
 #ifndef RUNS
@@ -99,13 +99,15 @@ inline ask(s) {
   }
 }
 
-#ifdef BREAK_B11_PATIENT  /* a recovered shard gives up waiting too */
-#define MAY_GIVE_UP(s) (doubt[s] != SURE)
-#else
-#define MAY_GIVE_UP(s) (doubt[s] == STARTED)
+#if defined(BREAK_B11_SILENCE)    /* a restarted shard gives up waiting for a silent standby */
+#define MAY_STOP_WAITING(s) (doubt[s] == STARTED)
+#elif defined(BREAK_B11_PATIENT)  /* a recovered shard does */
+#define MAY_STOP_WAITING(s) (doubt[s] == RECOVERED)
+#else                             /* an operator says, truly, that the other side was not promoted */
+#define MAY_STOP_WAITING(s) (doubt[s] != SURE && known[s].role == SOURCE && known[OTHER(s)].promised <= known[s].generation)
 #endif
 
-inline give_up(s) { d_step { MAY_GIVE_UP(s); printf("> side %d gives up waiting\n", s); doubt[s] = SURE; check_all() } }
+inline stop_waiting(s) { d_step { MAY_STOP_WAITING(s); printf("> side %d stops waiting\n", s); doubt[s] = SURE; check_all() } }
 
 /* ---- Faults ---- */
 
@@ -196,9 +198,7 @@ init {
   do
   EACH(2, ask) EACH(2, write_role) EACH(2, restart) EACH(2, fail_over) EACH(2, lose_replica) EACH(2, recover)
   EACH(2, turn) EACH(2, move_on)
-#if defined(SILENCE) || defined(LIMIT_SILENCE)
-  EACH(2, give_up)
-#endif
+  EACH(2, stop_waiting)
   :: begin(0, 0)
   :: begin(1, 0)
 #ifdef FORCED

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <set>
 
 #include "commands/families.h"
 #include "commands/parts.h"
@@ -73,9 +74,10 @@ void refine_watch_by_version(Executor& executor, const Session& session, Args ar
 void watch_by_version(Call& call) {
   if (!may_watch(call, call.args.subspan(1))) return;
   Executor::Parts& parts = call.executor.parts();
-  for (const std::string_view key : call.args.subspan(2)) {
+  // A standby's expired key stays hidden until the request ends, so a second look would not find it due.
+  const Args names = call.args.subspan(2);
+  for (const std::string_view key : std::set(names.begin(), names.end()))
     parts.transactions.versions.watch(call.slot, key, parts.now, expire_before_watch(call, key));
-  }
   parts.listen();
   call.reply.bulk(parts.transactions.versions.version());
 }

@@ -54,8 +54,9 @@ void RoleCheck::recall(const Pairing& usual, bool is_empty) {
 }
 
 void RoleCheck::hear(const Report& peer, Side side, feed::Lineage lineage) {
-  const SlotSet answered = known_.where([&](const Pairing& slot) { return slot.peer == peer.side; },
-                                        peer.slots & unanswered_ & slots_);
+  const SlotSet answered = known_.where(
+      [&](const Pairing& slot) { return slot.peer == peer.side || QUORATE_BROKEN("B11_stranger"); },
+      peer.slots & unanswered_ & slots_);
   for (const auto& row : peer.pairings.of(recovered_ ? answered : SlotSet())) {
     if (row.value.peer == side)
       known_.change(row.slots, [&](Pairing& slot) { catch_up_with_peer(slot, row.value); });
@@ -65,7 +66,7 @@ void RoleCheck::hear(const Report& peer, Side side, feed::Lineage lineage) {
   stamp();
 }
 
-void RoleCheck::stop_waiting() {
+void RoleCheck::second() {
   if (!recovered_ || QUORATE_BROKEN("B11_patient")) unanswered_ = {};
 }
 

@@ -20,8 +20,9 @@ class RoleCheck {
   // B10: `usual` is the pairing that the cluster's other primaries last shared.
   void recall(const Pairing& usual, bool is_empty);
   void hear(const Report& peer, Side side, feed::Lineage lineage);
-  // The other side has long given no sign of life, or a follower that ran on vouches for the roles.
-  void stop_waiting();
+  // A follower that ran on vouches for the roles. Silence never does, since a standby that was promoted and
+  // is out of reach looks like a dead one.
+  void second();
   // Returns why the step is refused, or nothing. The caller must then store known().
   std::string_view take(const Step& step, const Scene& scene);
 

@@ -6,7 +6,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
-from pairs import JOIN, LEAD, STOP, UNCHECKED, attach, confirm, force, leave_one_copy, stale, take_step
+from pairs import (
+    JOIN,
+    LEAD,
+    STOP,
+    UNCHECKED,
+    attach,
+    await_problem,
+    confirm,
+    force,
+    leave_one_copy,
+    stale,
+    take_step,
+)
 
 
 def test_a_shard_with_no_primary_does_not_bar_the_forced_promotion_of_the_others(make_cluster):
@@ -283,9 +295,11 @@ def test_a_source_that_refuses_writes_does_not_bar_a_partial_force(make_cluster)
     assert "The other slots take writes" in forced.stderr and standby.call("INCR", key) == 1
 
 
-def test_a_former_standby_keeps_no_restarted_source_waiting(make_cluster):
+def test_a_source_that_restarts_amid_a_change_of_standbys_serves_once_that_is_finished(make_cluster):
     source, former, unfinished = (make_cluster(shards=1, replicas=0) for _ in range(3))
     attach(former, source)
     take_step(source, unfinished, LEAD, generation=0)
     source.primary().restart()
+    await_problem(source, "until its standby says")
+    attach(unfinished, source)
     assert source.call("SET", "a", 1) == "OK"

@@ -242,20 +242,20 @@ def test_an_expiry_fails_only_the_watches_from_before_it(make_cluster, through_g
     source.kill()
     with contextlib.ExitStack() as stack:
 
-        def watch(key):
+        def watch(key, times=1):
             client = stack.enter_context(server.connect())
-            assert client.pipeline([("STALEREADS",), ("WATCH", key)]) == ["OK", "OK"]
+            assert client.pipeline([("STALEREADS",), ("WATCH", *[key] * times)]) == ["OK", "OK"]
             return client
 
         def run(client, key):
             return client.pipeline([("MULTI",), ("EXISTS", key), ("EXEC",)])[-1]
 
-        early = {key: (watch(key), watch(key)) for key in ("text", "hash")}
+        early = {key: (watch(key), watch(key, 2)) for key in ("text", "hash")}
         assert stale(standby.primary(), "EXISTS", "text") == 1
         wait_until(lambda: stale(standby.primary(), "EXISTS", "last") == 0, "the deadline")
         for key, (first, second) in early.items():
             assert run(first, key) is None
-            late = [watch(key), watch(key)]
+            late = [watch(key), watch(key, 2)]
             assert stale(standby.primary(), "EXISTS", key) == 0
             assert run(second, key) is None
             assert [run(client, key) for client in late] == [[0], [0]]

@@ -100,8 +100,16 @@ def test_an_old_source_that_cannot_write_stops(make_cluster):
     assert node.call("DBSIZE").code == "STANDBY"
 
 
+def keeps_waiting(node):
+    """For longer than the 20 s after which release 0.3.1 served."""
+    started = time.monotonic()
+    while time.monotonic() < started + 23:
+        refuses_until(node, UNCHECKED)
+        time.sleep(0.2)
+
+
 @pytest.mark.parametrize("standby_lives", [False, True])
-def test_a_restarted_source_waits_for_a_standby_that_shows_life(make_cluster, standby_lives):
+def test_a_restarted_source_waits_for_its_standby_or_an_operator(make_cluster, standby_lives):
     source, standby = make_cluster(shards=1), make_cluster(shards=1, replicas=0)
     attach(standby, source)
     confirm(source, "SET", "hold", "1")
@@ -110,21 +118,52 @@ def test_a_restarted_source_waits_for_a_standby_that_shows_life(make_cluster, st
     else:
         standby.kill()
     source.kill()
-    started = time.monotonic()
     source.start()
     await_problem(source, "until its standby says")
+    wait_until(lambda: len(source.copies()) == 3, "all copies")
+    first = source.primary()
+    first.kill()
+    keeps_waiting(source.wait_for_heir(0, first))
     if standby_lives:
-        wait_until(lambda: len(source.copies()) == 3, "all copies")
-        first = source.primary()
-        first.kill()
-        heir = source.wait_for_heir(0, first)
-        started = time.monotonic()
-        while time.monotonic() < started + 23:
-            refuses_until(heir, UNCHECKED)
-            time.sleep(0.2)
         force(source)
+    else:
+        asked = source.run("unpair", source.address, check=False)
+        assert "both clusters will take writes" in asked.stdout + asked.stderr and asked.returncode != 0
+        source.run("unpair", source.address, "--yes")
     assert source.call("GET", "hold") == "1"
-    assert time.monotonic() > started + 20
+
+
+def test_an_old_source_that_restarts_out_of_reach_of_its_heir_serves_nothing(make_cluster):
+    old, new = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(new, old)
+    confirm(old, "SET", "hold", "old")
+    old.kill()
+    force(new)
+    assert new.call("SET", "hold", "new") == "OK"
+    new.nodes[0].pause()
+    old.start()
+    keeps_waiting(old.nodes[0])
+    new.nodes[0].resume()
+    refuses_until(old.nodes[0], "STANDBY")
+
+
+def test_unpair_ends_the_wait_of_the_shards_that_are_back(make_cluster):
+    source, standby = make_cluster(shards=3, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    keys, (back, down) = [source.key(0), source.key(1)], (source.primary(0), source.primary(1))
+    standby.kill()
+    back.restart()
+    refuses_until(back, UNCHECKED, keys[0])
+    down.kill()
+    partly = source.run("unpair", back.address, "--yes", check=False)
+    assert "The other slots are unpaired" in partly.stderr and partly.returncode != 0
+    assert back.call("SET", keys[0], "1") == "OK"
+    down.start()
+    refuses_until(down, UNCHECKED, keys[1])
+    source.run("unpair", back.address, "--yes")
+    source.kill()
+    source.start()
+    assert [source.call("INCR", key) for key in keys] == [2, 1]
 
 
 def test_a_failover_does_not_wait_for_the_standby(make_cluster):

@@ -21,4 +21,4 @@ The note is set only for a request that reads a standby's slot after `STALEREADS
 Each watch takes 8 more bytes, and a key with two watchers now needs an allocation.
 The source's own deletion of the expired key still fails the watch when that deletion arrives. The client's next try then succeeds.
 
-**Still open.** A model tester found that `WATCH k k` through a gateway still aborts. By reading, the second name finds the key gone, and lists it again as not due. `standby_aborts_a_watch_that_names_an_expired_key_twice.py` shows that.
+**A second form.** A model tester found that `WATCH k k` through a gateway still aborted. The second name found the key gone, and listed it again as not due. The node now looks at each name once, and `test_an_expiry_fails_only_the_watches_from_before_it` names keys twice.

@@ -18,12 +18,9 @@ constexpr Slot kAimStride = 10125;
 }  // namespace
 
 std::optional<Report> Lookout::tick(const SlotSet& slots, Side peer, Duration gap, Instant now) {
-  // Time in which this process did not run says nothing about the other side.
-  silence_ += std::min(now - std::exchange(ticked_at_, now), kAnswerWithin);
   std::optional<Report> report;
   for (auto& [node, line] : lines_) {
     line.link.tick(now);
-    if (std::exchange(line.link.showed_life, false) && !misdirected_) silence_ = {}, tries_in_silence_ = 0;
     if (line.asked_at == kNever || (line.link.replies.empty() && !line.link.is_broken())) continue;
     if (!report) report = read(line, peer, gap, now);
   }
@@ -73,13 +70,11 @@ std::optional<Report> Lookout::read(Line& line, Side peer, Duration gap, Instant
   }
   std::optional<Report> report = reply.type == resp::Type::kBulk ? decoded<Report>(reply.text) : std::nullopt;
   if (report && report->side == peer) {
-    misdirected_ = false;
     owners_.set(report->slots, link.node());
     left_ = left_ - report->slots;
     go_on_after(left_.empty() ? gap : Duration());
     return report;
   }
-  misdirected_ |= report.has_value();
   // B14: a source that has moved on keeps this side's password under another name.
   if (link.is_denied()) user_ = link.user() == kPeerUser ? kDeposedUser : kPeerUser;
   link.give_up(reply.is_error() ? reply.text : "it is in another cluster");
@@ -95,7 +90,6 @@ void Lookout::pass_over(const Address& node, Instant now) {
   aim_ = (aim_ + kAimStride) % kSlotCount;
   if (now >= pass_began_ + kAnswerWithin) left_ = {};
   ++next_contact_;
-  ++tries_in_silence_;
   due_ = now + kAskAnotherAfter;
 }
 

@@ -9,16 +9,12 @@ namespace quorate::standby {
 
 class Lookout {
  public:
-  Lookout(Dialling& dialling, Instant now) : dialling_(dialling), ticked_at_(now) {}
+  explicit Lookout(Dialling& dialling) : dialling_(dialling) {}
 
   // Returns an answer, if one has come. It pauses for `gap` after each pass over the slots.
   std::optional<Report> tick(const SlotSet& slots, Side peer, Duration gap, Instant now);
   Instant due() const { return due_; }
   void hurry() { due_ = awaited_ ? due_ : Instant(); }
-  // For how long no node of the other side has said anything, or zero until each of them has been tried.
-  Duration silence() const {
-    return tries_in_silence_ < dialling_.contact.nodes.size() ? Duration() : silence_;
-  }
 
  private:
   struct Line {
@@ -44,13 +40,6 @@ class Lookout {
   Instant due_{};
   std::size_t next_contact_ = 0;
   std::string_view user_ = kPeerUser;
-
-  Instant ticked_at_;
-  Duration silence_{};
-  std::size_t tries_in_silence_ = 0;
-  // Another cluster has taken the contact's password, as when a pairing was interrupted before it had changed
-  // the contact. What that cluster says is no sign of the peer.
-  bool misdirected_ = false;
 };
 
 }  // namespace quorate::standby

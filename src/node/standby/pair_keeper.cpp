@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kLookEvery = 250ms;
 constexpr Duration kLookWhileStoppedEvery = 20ms;
-// B11: a dead standby keeps a source that has restarted from serving for no longer than this.
-constexpr Duration kLongestSilence = 20s;
 constexpr Duration kPrimaryIsQuietAfter = 600ms;
 constexpr Duration kLongestStall = 3s;
 constexpr Duration kFollowAgainAfter = 10s;
@@ -93,7 +91,7 @@ void PairKeeper::follow_roles(Instant now) {
   follow_view();
   follow_shared_role();
   if (roles_ && std::exchange(parts_.replica.standing().seconded_in, {}) == tenure_) {
-    roles_->stop_waiting();
+    roles_->second();
     act_on_roles();
   }
   if (unwritten_ && may_write(now)) write_roles();
@@ -101,7 +99,7 @@ void PairKeeper::follow_roles(Instant now) {
 
 std::optional<Report> PairKeeper::ask(const SlotSet& slots, Side peer, Duration gap, Instant now) {
   follow_contact();
-  if (!lookout_) lookout_.emplace(dialling_, now);
+  if (!lookout_) lookout_.emplace(dialling_);
   return lookout_->tick(slots, peer, gap, now);
 }
 
@@ -110,17 +108,10 @@ void PairKeeper::look_out(Instant now) {
   const auto answer =
       ask(roles_->slots() | receipts_.departed(), peer_, waits ? kLookWhileStoppedEvery : kLookEvery, now);
   const cluster::Routing& routing = parts_.service.router.routing();
-  if (answer && routing.recoveries_in(shard_, tenure_)) {
-    renew_contact(answer->own_nodes);
-    note_departed(*answer);
-    roles_->hear(*answer, side(), feed::lineage_of(routing.cluster, routing.recoveries));
-  } else if (lookout_->silence() >= kLongestSilence && !roles_->is_recovered() &&
-             !roles_->unanswered().empty()) {
-    os::log_info("The other cluster of the pair is silent, so this shard keeps the role that it has stored");
-    roles_->stop_waiting();
-  } else {
-    return;
-  }
+  if (!answer || !routing.recoveries_in(shard_, tenure_)) return;
+  renew_contact(answer->own_nodes);
+  note_departed(*answer);
+  roles_->hear(*answer, side(), feed::lineage_of(routing.cluster, routing.recoveries));
   act_on_roles();
   follow_roles(now);
 }
@@ -236,7 +227,7 @@ void PairKeeper::follow_contact() {
   // A renewal keeps the password, and must not start a copy again.
   if (contact.password != dialling_.contact.password) {
     if (contact.nodes != dialling_.contact.nodes) follower_.reset();
-    if (lookout_) lookout_.emplace(dialling_, os::now());
+    if (lookout_) lookout_.emplace(dialling_);
   }
   dialling_.contact = std::move(contact);
 }
@@ -402,8 +393,8 @@ std::optional<Summary> PairKeeper::summary() const {
   } else if (!roles_->unchecked().empty()) {
     summary.unchecked = true;
     summary.problem =
-        "serves nothing until its standby says that it was not promoted. If the standby is gone, "
-        "run quorate unpair, or quorate promote with --source-gone";
+        "serves nothing until its standby says that it was not promoted, however long that takes. If you "
+        "are sure that the standby was not promoted, end the wait with quorate unpair";
   } else if (!halted_.empty()) {
     summary.problem =
         "has halted, since its source was recovered and may lack confirmed writes; see quorate standby";

@@ -35,7 +35,6 @@ void PeerLink::tick(Instant now) {
 
 std::size_t PeerLink::on_input(std::string_view bytes) {
   heard_at = os::now();
-  showed_life = true;
   std::string_view rest = bytes;
   while (!broken_) {
     resp::Reply reply;
@@ -55,10 +54,7 @@ std::size_t PeerLink::on_input(std::string_view bytes) {
 
 bool PeerLink::is_connected() const { return is_open() && os::Endpoint::peer_of(fd()).family() != AF_UNSPEC; }
 
-void PeerLink::on_tls_failure(std::string_view reason) {
-  showed_life = true;
-  give_up(reason);
-}
+void PeerLink::on_tls_failure(std::string_view reason) { give_up(reason); }
 
 void PeerLink::on_broken() { give_up(error() != 0 ? std::system_category().message(error()) : "it hung up"); }
 

@@ -36,7 +36,6 @@ class PeerLink final : public net::Stream {
 
   std::deque<resp::Reply> replies;
   Instant heard_at;
-  bool showed_life = false;  // The node has sent something, if only a refusal.
 
  private:
   std::size_t on_input(std::string_view bytes) override;

@@ -166,13 +166,7 @@ std::string question_before_force(const Survey& own) {
   return "Writes that WAITSTANDBY did not confirm may be lost.";
 }
 
-void require_all_slots(const Region& target) {
-  if (target.omission()) {
-    throw std::runtime_error(
-        fmt::format("{}. The other slots take writes here. Run this again once those are back",
-                    target.omission()->what()));
-  }
-}
+void require_all_slots(const Region& target) { target.require_all_slots("take writes here"); }
 
 // `other` is null unless this tool reaches the other side. The tool then tells it what the target would. The
 // nodes refuse if they have promised more than `after`, since the reason to force may then be long gone.

@@ -95,6 +95,13 @@ client::SlotMap Region::fetch_map(const Address& node) const {
   return client::SlotMap::fetch_owners(client);
 }
 
+void Region::require_all_slots(std::string_view fate) const {
+  if (omission_) {
+    throw std::runtime_error(
+        fmt::format("{}. The other slots {}. Run this again once those are back", omission_->what(), fate));
+  }
+}
+
 Survey Region::ask(const client::Command& command, Duration patience, const SlotSet& spared) {
   Survey survey;
   SlotSet left = asked_ - spared;

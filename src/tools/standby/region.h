@@ -66,6 +66,8 @@ class Region {
   void set_lenient(bool lenient) { lenient_ = lenient; }
   // Why it has left slots out, if it has.
   const std::optional<client::Error>& omission() const { return omission_; }
+  // Throws std::runtime_error if it has. `fate` says what the other slots do now.
+  void require_all_slots(std::string_view fate) const;
 
   const Address& address() const { return address_; }
   const std::vector<Address>& nodes() const { return nodes_; }  // Sorted.

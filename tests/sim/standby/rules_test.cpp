@@ -138,6 +138,13 @@ bool restarted_source_asks_first(Pair& pair) {
          serves(first_source({}, true));
 }
 
+bool only_its_standby_or_an_operator_ends_the_wait(Pair& pair) {
+  RoleCheck roles = first_source();
+  roles.hear({Side(kStandbySide.value + 2), SlotSet::all(), pair.standby.pairings()}, kSourceSide, kRecovery);
+  return !serves(roles) && roles.take({Step::Kind::kRetire, kSourceSide, kStandbySide}, {}).empty() &&
+         serves(roles);
+}
+
 bool slots_that_were_moving_at_a_restart_are_checked(Pair& pair) {
   const Pairings stored = first_source().stored();
   RoleCheck roles = after_asking({stored, {0, 99}, {}, false, {100, 199}}, pair);
@@ -148,7 +155,7 @@ bool slots_that_were_moving_at_a_restart_are_checked(Pair& pair) {
 bool restarted_source_stops_with_its_cluster(Pair&) {
   RoleCheck roles = first_source();
   roles.recall({.peer = kStandbySide, .role = Pairing::Role::kStopped, .promised = Generation(100)}, false);
-  roles.stop_waiting();
+  roles.second();
   return !serves(roles);
 }
 
@@ -161,11 +168,11 @@ bool doubts_pass_to_the_heir(Pair& pair) {
          promote(pair, kSeize, 100) && !after_asking(first_source(), pair).vouches();
 }
 
-bool only_a_restarted_source_stops_waiting(Pair& pair) {
+bool a_follower_vouches_for_no_recovered_source(Pair& pair) {
   RoleCheck recovered = first_source(kRecovery);
   RoleCheck restarted(after_asking(recovered, pair).known(), SlotSet::all(), kRecovery, false);
-  recovered.stop_waiting();
-  restarted.stop_waiting();
+  recovered.second();
+  restarted.second();
   return !serves(recovered) && serves(restarted);
 }
 
@@ -228,11 +235,12 @@ const std::map<std::string, bool (*)(Pair&)> kStories{
     {"B9_halt", recovered_source_replaces_nothing_unasked},
     {"B9_swap", recovered_old_source_needs_a_copy},
     {"B11_start", restarted_source_asks_first},
+    {"B11_stranger", only_its_standby_or_an_operator_ends_the_wait},
     {"B11_incoming", slots_that_were_moving_at_a_restart_are_checked},
     {"B11_siblings", restarted_source_stops_with_its_cluster},
     {"B11_unwritten", source_stops_before_it_can_write},
     {"B11_vouch", doubts_pass_to_the_heir},
-    {"B11_patient", only_a_restarted_source_stops_waiting},
+    {"B11_patient", a_follower_vouches_for_no_recovered_source},
     {"B12_promise", recovered_source_keeps_its_promise},
     {"B12_follow", recovered_old_source_follows},
     {"B12_lead", recovered_new_source_leads_again},
