@@ -21,6 +21,7 @@ constexpr std::size_t kMovesShown = 20;
 constexpr Duration kLoadWindow = 5s;
 constexpr Duration kTimeToSpread = 10s;
 constexpr Duration kTimeToRenew = 60s;
+constexpr Duration kTimeToLoadLibrary = 10s;  // At every primary.
 
 struct ReshardArguments {
   Target target;
@@ -109,6 +110,7 @@ void await_roll(tools::Session& session) {
 void follow(tools::Session& session, const Json& shards) {
   Json last_shown;
   std::set<std::string> told;
+  Instant libraries_agreed_at = os::now();
   for (Instant next_line = os::now(), seen_running = next_line;; std::this_thread::sleep_for(100ms)) {
     const Json& status = session.refresh(kTimeToRenew);
     const Json& reshard = status.at("reshard");
@@ -120,10 +122,16 @@ void follow(tools::Session& session, const Json& shards) {
                       status.at("shards").size(), shown(shards)));
     seen_running = os::now();
     if (reshard.at("shards") != shards) throw std::runtime_error("another reshard has replaced this one");
+    std::string declined;
     for (const Json& problem : status.at("problems")) {
-      if (problem.at("kind") == "stalled" && told.insert(shown(problem.at("text"))).second)
-        fmt::print("{}\n", shown(problem.at("text")));
+      const std::string text = shown(problem.at("text"));
+      if (problem.at("kind") == "functions") declined = text;
+      if ((problem.at("kind") == "stalled" || text == declined) && told.insert(text).second)
+        fmt::print("{}\n", text);
     }
+    if (declined.empty()) libraries_agreed_at = os::now();
+    if (os::now() > libraries_agreed_at + kTimeToLoadLibrary)
+      throw std::runtime_error(declined + ". Run this command again to follow it");
     if (os::now() < next_line || reshard == last_shown) continue;
     fmt::print("{} slots left to move\n", shown(reshard.at("slots_left")));
     last_shown = reshard;

@@ -12,8 +12,6 @@
 namespace quorate::keyspace {
 namespace {
 
-constexpr std::size_t kSha1Digits = 40;
-
 bool is_of_a_function(std::string_view key) {
   return std::ranges::any_of(std::array{LibraryKey::kLibrary, LibraryKey::kFunction, LibraryKey::kDeleted},
                              [&](LibraryKey kind) { return key.starts_with(static_cast<char>(kind)); });

@@ -304,6 +304,10 @@ std::unique_ptr<replication::SnapshotCursor> Keyspace::interleaved_snapshot() {
 
 bool Keyspace::repeats_names(std::string_view piece) const { return keyspace::repeats_names(piece); }
 
+std::optional<replication::Libraries> Keyspace::libraries_of(const SlotSet& slots) const {
+  return libraries_in(store_, slots);
+}
+
 std::unique_ptr<replication::LibraryImport> Keyspace::import_library() const {
   return import_library_into(store_);
 }

@@ -201,6 +201,7 @@ class Keyspace final : public replication::Dataset {
   }
   std::optional<std::vector<std::uint64_t>> keys_in(std::string_view entries) const override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
+  std::optional<replication::Libraries> libraries_of(const SlotSet& slots) const override;
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }
   bool repeats_names(std::string_view piece) const override;

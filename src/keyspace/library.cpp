@@ -1,5 +1,8 @@
 #include "keyspace/library.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <functional>
 #include <map>
 
@@ -15,13 +18,24 @@ std::string key_for(LibraryKey kind, std::string_view name) {
   return static_cast<char>(kind) + std::string(name);
 }
 
+bool follows_a_source(const Store& store, const SlotSet& slots) {
+  return !pairings_from(library_value(store, kPairingsKey))
+              .where(std::mem_fn(&Pairing::is_standby), slots)
+              .empty();
+}
+
 class Import final : public replication::LibraryImport {
  public:
   explicit Import(const Store& target) : target_(target) {}
 
   bool apply(std::string_view entry) override { return apply_entries(source_, entry); }
 
+  std::optional<replication::Libraries> libraries_of(const SlotSet& moved) const override {
+    return libraries_in(source_, moved);
+  }
+
   void describe(const SlotSet& moved, bool fourth_level, std::string& entries) const override {
+    const bool follows = follows_a_source(source_, moved);
     const Holds before(library_value(target_, Holds::kKey)),
         after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);
     if (after.value() != before.value()) after.describe(entries);
@@ -44,7 +58,7 @@ class Import final : public replication::LibraryImport {
     });
 
     // A primary of 0.3.0 would not keep Variants up to date.
-    if (fourth_level) keep_functions(moved, entries);
+    if (fourth_level) keep_functions(moved, follows, entries);
 
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.
@@ -60,7 +74,8 @@ class Import final : public replication::LibraryImport {
     });
     for (const auto& [name, items] : libraries) {
       const auto taken = [&](const Item* item) { return find(item->key()) != nullptr; };
-      if (find(key_for(LibraryKey::kDeleted, name)) != nullptr || std::ranges::any_of(items, taken)) continue;
+      const bool deleted = find(key_for(LibraryKey::kDeleted, name)) != nullptr;
+      if ((deleted && follows) || std::ranges::any_of(items, taken)) continue;
       for (const Item* item : items) record(*item, out);
       out.close();
     }
@@ -69,29 +84,16 @@ class Import final : public replication::LibraryImport {
  private:
   const Item* find(std::string_view key) const { return target_.locate(kLibrarySlot, key).item; }
 
-  // A standby's slots have their source's code, wherever they move here. Other slots take the target's.
-  void keep_functions(const SlotSet& moved, std::string& entries) const {
-    const SlotSet following =
-        pairings_from(library_value(source_, kPairingsKey)).where(std::mem_fn(&Pairing::is_standby), moved);
-    if (following.empty()) return drop_variants(moved, entries);
+  // The slots keep their variants, and a standby's get one where the target has other code.
+  void keep_functions(const SlotSet& moved, bool follows, std::string& entries) const {
     source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
       if (!may_vary(item->key())) return;
       const std::string_view theirs = library_value(source_, item->key()),
                              own = library_value(target_, item->key());
       Variants variants = variants_of(target_, item->key());
       variants.take(variants_of(source_, item->key()), moved);
-      if (!own.empty() && own != theirs)
+      if (follows && !own.empty() && own != theirs)
         variants.set(variants.where(std::mem_fn(&std::string::empty), moved), std::string(theirs));
-      describe_variants(target_, item->key(), variants, entries);
-    });
-  }
-
-  // The slots may have been here before.
-  void drop_variants(const SlotSet& moved, std::string& entries) const {
-    target_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
-      if (!may_vary(item->key())) return;
-      Variants variants = variants_of(target_, item->key());
-      variants.set(moved, "");
       describe_variants(target_, item->key(), variants, entries);
     });
   }
@@ -115,6 +117,20 @@ class Import final : public replication::LibraryImport {
 };
 
 }  // namespace
+
+std::optional<replication::Libraries> libraries_in(const Store& store, const SlotSet& slots) {
+  if (follows_a_source(store, slots)) return std::nullopt;
+  replication::Libraries lines;
+  store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+    if (!may_vary(item->key())) return;
+    const std::string_view name = item->key().substr(1), value = library_value(store, item->key());
+    lines.push_back(item->key().starts_with(static_cast<char>(LibraryKey::kLibrary))
+                        ? fmt::format("{} {}", name, value.substr(0, kSha1Digits))
+                        : fmt::format("{} {}", value, name));
+  });
+  std::ranges::sort(lines);
+  return lines;
+}
 
 SlotSet arrivals_in(const Store& store) {
   const std::string_view value = library_value(store, kArrivalsKey);

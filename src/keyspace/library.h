@@ -12,11 +12,14 @@ enum class LibraryKey : char {
   kScript = 's',    // By SHA-1: a letter for how it arrived, then its body.
   kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
   kFunction = 'f',  // By lower-case name: the name of its library.
-  kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
+  kDeleted =
+      'd',       // By name, and empty: a library that was deleted here, which no standby's move brings back.
   kUsers = 'o',  // By one of the last three keys: a standby's slots whose shards at the source have that key.
   kVariants = 'v',  // By the key of a library or a function: its Variants.
   // 'r' alone is the list of holds.h, and 'p' and 'q' are the tables of pairing.h.
 };
+
+inline constexpr std::size_t kSha1Digits = 40;
 
 // The list of node/claims.h.
 inline constexpr std::string_view kClaimsKey = "c";
@@ -45,7 +48,10 @@ Variants variants_of(const Store& store, std::string_view key);
 void describe_variants(const Store& store, std::string_view key, const Variants& variants,
                        std::string& entries);
 
-// The target gets the scripts that it lacks, each library that shares no name with what it has or had, and
+// As Dataset::libraries_of.
+std::optional<replication::Libraries> libraries_in(const Store& store, const SlotSet& slots);
+
+// The target gets the scripts that it lacks, each library that shares no name with what it has, and
 // the pairings, cursors, variants and holds of migrations of the slots that move.
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target);
 

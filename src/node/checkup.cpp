@@ -167,6 +167,15 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("snapshot", failed_snapshots_.grew(node.copy.counters.snapshot_failures, now)
                               ? "cannot write a snapshot, so its log keeps growing"
                               : "");
+  const std::string& library = node.copy.counters.differing_library;
+  health_.set(
+      "functions",
+      declined_moves_.grew(node.copy.counters.declined_moves, now) && !library.empty()
+          ? fmt::format("takes no slots from a shard that differs from its own in the library {:.64}. Send "
+                        "FUNCTION LOAD REPLACE or FUNCTION DELETE for that library to every primary, and "
+                        "the resharding goes on",
+                        library)
+          : "");
   const replication::Withheld held = node.leading ? node.data.holds().withheld() : replication::Withheld();
   const SlotSet restoring = held.restoring & node.data.served();
   health_.set("migration", (held.migrating & node.data.served()).empty()

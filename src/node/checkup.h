@@ -44,6 +44,7 @@ class Checkup {
   Recent closed_for_memory_;
   std::map<std::string, Recent> shed_;  // By user.
   Recent failed_snapshots_;
+  Recent declined_moves_;
   std::chrono::seconds clock_error_{};  // As last reported.
 };
 

@@ -43,6 +43,9 @@ class DirtyKeys {
   virtual std::string names() const = 0;
 };
 
+// Says what code a shard's functions have, in sorted lines. Each begins with a library's name and a space.
+using Libraries = std::vector<std::string>;
+
 // Follows the library slot of a move's source. The target has a library slot of its own, whose acknowledged
 // changes must stand, so it applies none of the source's entries as they come. This base takes nothing.
 class LibraryImport {
@@ -51,6 +54,8 @@ class LibraryImport {
 
   // Returns false if the entry is malformed.
   virtual bool apply(std::string_view /*entry*/) { return true; }
+  // The source's, as Dataset::libraries_of gives them.
+  virtual std::optional<Libraries> libraries_of(const SlotSet& /*moved*/) const { return std::nullopt; }
   // Appends entries that give the target the code that it lacks, and have it withhold those of `moved` that
   // the source withholds. Applies nothing. Without `fourth_level`, the next primary may run 0.3.0.
   virtual void describe(const SlotSet& /*moved*/, bool /*fourth_level*/, std::string& /*entries*/) const {}
@@ -112,6 +117,8 @@ class Dataset {
   virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
   // Null if no slot is.
   virtual const Withheld* withheld() const { return nullptr; }
+  // None if those slots keep their own code wherever they move, as a standby's do.
+  virtual std::optional<Libraries> libraries_of(const SlotSet& /*slots*/) const { return Libraries(); }
   // The result must not outlive the dataset.
   virtual std::unique_ptr<LibraryImport> import_library() const { return std::make_unique<LibraryImport>(); }
 

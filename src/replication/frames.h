@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "replication/compaction_turns.h"
+#include "replication/dataset.h"
 #include "replication/feed/marks.h"
 #include "replication/history.h"
 #include "replication/host.h"
@@ -104,8 +105,10 @@ struct Ack {
 struct Offer {
   MoveId id;
   std::uint64_t users = 0;  // As ShardCopy::users.
+  // So that no range is copied in vain (K1). Releases before 0.4.0 give none, and so does a source with many.
+  std::optional<Libraries> libraries;
 
-  QUORATE_FIELDS(id, users)
+  QUORATE_FIELDS(id, users, libraries)
 };
 
 // From level 4, a target that gets no Offer connects to the source, and asks for it on that link.
@@ -130,8 +133,9 @@ struct MoveChunk {
 // Offer.
 struct Receipt {
   std::uint64_t frames = 0;
+  bool declines = false;  // It turns the Offer down instead, because of its libraries.
 
-  QUORATE_FIELDS(frames)
+  QUORATE_FIELDS(frames, declines)
 };
 
 // ---- Logging: the logger connects, and is sent a Welcome and the stream (L1) ----

@@ -1,8 +1,22 @@
 #include "replication/inbound_move.h"
 
+#include <algorithm>
+
 #include "base/entry.h"
 
 namespace quorate::replication {
+
+bool declines_for_functions(Context& context, const std::optional<Libraries>& theirs) {
+  const Libraries own = *context.copy.stream().dataset.libraries_of({});
+  const bool takes_theirs = own.empty() && context.view->slots.empty();
+  Libraries differences;
+  if (theirs && !takes_theirs)
+    std::ranges::set_symmetric_difference(own, *theirs, std::back_inserter(differences));
+  Counters& counters = context.counters;
+  counters.differing_library = differences.empty() ? "" : differences[0].substr(0, differences[0].find(' '));
+  counters.declined_moves += differences.empty() ? 0 : 1;
+  return !differences.empty();
+}
 
 InboundMove::InboundMove(Context& context, Rounds& rounds, Followers& followers, LinkId link)
     : context_(context),
@@ -72,6 +86,8 @@ bool InboundMove::execute() {
     if (entry->slot != kLibrarySlot) entries += entry->whole;
   }
   if (complete_ && !rest.empty()) return false;
+  // Either shard may have changed a library since the Offer. The source has taken no change since it stopped.
+  if (complete_ && declines_for_functions(context_, library_->libraries_of(transfer_.slots))) return false;
   if (complete_) library_->describe(transfer_.slots, context_.view->fourth_level, entries);
   const std::optional<Round> round = rounds_.execute(entries);
   if (!round) return false;

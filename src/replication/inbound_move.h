@@ -7,6 +7,10 @@
 
 namespace quorate::replication {
 
+// K1: whether the shard must decline slots that have these libraries, since they would run other code here.
+// It then names one that differs in the counters.
+bool declines_for_functions(Context& context, const std::optional<Libraries>& theirs);
+
 class InboundMove {
  public:
   // Accepts the Offer for the View's incoming transfer.

@@ -6,6 +6,7 @@ namespace quorate::replication {
 namespace {
 
 constexpr std::uint64_t kFramesInFlight = 64;
+constexpr Duration kOfferAgainIfDeclined = 200ms;
 
 }  // namespace
 
@@ -30,12 +31,21 @@ bool OutboundMove::over() const {
 bool OutboundMove::offer(LinkId link, MoveId id) {
   if (stage_ != Stage::kOffering || id != transfer_.id || link == link_) return false;
   close_link();
-  wire::send(context_.host, link_ = link, wire::Offer{transfer_.id, context_.users});
+  wire::Offer offer{transfer_.id, context_.users,
+                    context_.copy.stream().dataset.libraries_of(transfer_.slots)};
+  if (encoded(offer).size() > wire::kMaxFrameBytes / 2) offer.libraries.reset();
+  wire::send(context_.host, link_ = link, offer);
   return true;
 }
 
 bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
   if (receipt.frames < frames_confirmed_ || receipt.frames > frames_sent_) return false;
+  if (receipt.declines && stage_ == Stage::kOffering) {
+    declined_ = true;
+    close_link();
+    retry_at_ = now + kOfferAgainIfDeclined;
+    return true;
+  }
   if (stage_ == Stage::kCopying) longest_wait_ = std::max(longest_wait_, now - progress_at_);
   if (stage_ == Stage::kOffering) {
     stage_ = Stage::kCopying;
@@ -58,7 +68,7 @@ void OutboundMove::close_link() {
 }
 
 void OutboundMove::end(Stage stage, std::string_view why) {
-  const bool unreached = std::exchange(stage_, stage) == Stage::kOffering;
+  const bool unreached = std::exchange(stage_, stage) == Stage::kOffering && !declined_;
   close_link();
   source_->lose();
   if (stage == Stage::kFailed) QUORATE_PROBE("move_failed");
@@ -83,7 +93,8 @@ Instant OutboundMove::turn(Instant now) {
     progress_at_ = now;
   const Instant give_up = progress_at_ + patience();
   if (now >= give_up) {
-    end(Stage::kFailed, "the target is not confirming");
+    end(Stage::kFailed, declined_ && stage_ == Stage::kOffering ? "the target has other functions"
+                                                                : "the target is not confirming");
     return now;
   }
   if (stage_ == Stage::kOffering) {

@@ -55,6 +55,7 @@ class OutboundMove {
   Stage stage_ = Stage::kOffering;
   LinkId link_;
   Instant retry_at_{};
+  bool declined_ = false;  // The target has turned an Offer down, so the path to it works.
   Instant progress_at_;
   Duration longest_wait_{};  // For a receipt, while the slots were served.
   Round committed_;

@@ -179,7 +179,7 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
             followers_.close_later(link, now);
             return true;
           },
-          [&](const wire::Offer& offer) { return accept(link, offer); },
+          [&](const wire::Offer& offer) { return accept(link, offer, now); },
           [&](const wire::AskOffer& ask) { return outbound_ && outbound_->offer(link, ask.id); },
           [&](const wire::MoveChunk& chunk) {
             if (chunk.followed) note_reader(now);
@@ -193,14 +193,20 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
       frame);
 }
 
-bool Primary::accept(LinkId link, const wire::Offer& offer) {
+bool Primary::accept(LinkId link, const wire::Offer& offer, Instant now) {
   const std::optional<Transfer>& incoming = context_.view->incoming;
   if (!incoming || incoming->id != offer.id || last_inbound_ == offer.id) return false;
   if (offer.users != context_.users || !followers_.have_same_users()) return false;
   if (inbound_ && (inbound_->started() || inbound_->link() == link)) return false;
   close_inbound();
   source_dialler_.let_go(link);
-  inbound_.emplace(context_, rounds_, followers_, link);
+  // A shard with no slots is about to drop its libraries.
+  if (declines_for_functions(context_, context_.view->slots.empty() ? std::nullopt : offer.libraries)) {
+    wire::send(context_.host, link, wire::Receipt{.declines = true});
+    followers_.close_later(link, now);
+  } else {
+    inbound_.emplace(context_, rounds_, followers_, link);
+  }
   return true;
 }
 

@@ -61,7 +61,7 @@ class Primary {
   void release(Instant now);
   void ask_voters(Instant now);
   bool has_lost_the_voters(Instant now) const;
-  bool accept(LinkId link, const wire::Offer& offer);
+  bool accept(LinkId link, const wire::Offer& offer, Instant now);
   void close_inbound();
   Instant move_slots(Instant now);
   Instant doubt_own_disk(Instant now);

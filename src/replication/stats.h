@@ -1,6 +1,7 @@
 // A copy's figures, for INFO and metrics.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "replication/control.h"
@@ -16,6 +17,8 @@ struct Counters {
   std::uint64_t rebuilds = 0;           // Taken as a follower.
   std::uint64_t snapshots = 0;          // Published on this node's disk.
   std::uint64_t snapshot_failures = 0;
+  std::uint64_t declined_moves = 0;  // As their target, since the source had other functions.
+  std::string differing_library;     // That was the cause of the last, until this node takes an offer.
 };
 
 struct FollowerStats {

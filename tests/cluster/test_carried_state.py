@@ -44,37 +44,6 @@ def test_a_cursor_from_another_cluster_is_refused(make_cluster):
     assert "invalid cursor" in nodes[1].call("SSCAN", "set", cursor)
 
 
-def library(name, function, result):
-    return f"#!lua name={name}\nredis.register_function('{function}', function() return {result} end)"
-
-
-def test_a_move_adds_libraries_and_overwrites_none(make_cluster):
-    cluster = make_cluster(shards=2, replicas=0)
-    primaries = [cluster.primary(shard) for shard in (0, 1)]
-    for number, node in enumerate(primaries):
-        node.call("FUNCTION", "LOAD", library("fares", "price", number))
-        node.call("FUNCTION", "LOAD", library(f"rival{number}", "shared", number))
-        node.call("FUNCTION", "LOAD", library(f"only{number}", f"own{number}", number))
-        for deleted in (0, 1):
-            node.call("FUNCTION", "LOAD", library(f"old{deleted}", f"old{deleted}", 0))
-        node.call("FUNCTION", "DELETE", f"old{number}")
-    shas = [node.call("SCRIPT", "LOAD", f"return {number}") for number, node in enumerate(primaries)]
-
-    cluster.run("reshard", cluster.address, "--shards", 1, "--yes")
-    (shard,) = (shard for shard in cluster.status()["shards"] if shard["slot_count"])
-    target = cluster.node(shard["primary"])
-    kept = primaries.index(target)
-    assert [target.call("FCALL", name, 0) for name in ("price", "shared", "own0", "own1")] == [
-        kept,
-        kept,
-        0,
-        1,
-    ]
-    listed = {about[1] for about in target.call("FUNCTION", "LIST")}
-    assert listed == {"fares", f"rival{kept}", "only0", "only1", f"old{1 - kept}"}
-    assert target.call("SCRIPT", "EXISTS", *shas) == [1, 1]
-
-
 def test_a_gateways_scan_covers_shards_that_started_with_different_secrets(make_cluster, folder):
     secret = folder / "secret"
     secret.write_text("the old cluster secret")

@@ -226,6 +226,14 @@ def test_an_eval_that_follows_its_slot_is_not_taken_for_one_at_the_source(networ
         assert client.call("EVALSHA", SHA, 1, cluster.key(0)) == 1
 
 
+def split_the_first_shard(cluster):
+    """Gives a key of the new shard. The second shard's slots for it may have to wait for the load."""
+    first = cluster.primary(0)
+    moves = first.admin("RESHARD", shards=3, confirm=True, force=True)["moves"]
+    wait_until(lambda: first.admin("STATUS")["shards"][0]["slot_count"] <= 5462, "the first shard's moves")
+    return key_in(moves[0]["slots"])
+
+
 def test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it(network, make_cluster):
     cluster = make_cluster(shards=2, replicas=0, spares=1)
     gateway, first, second = (
@@ -233,25 +241,24 @@ def test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_i
         cluster.primary(0),
         cluster.primary(1),
     )
-    keys = [cluster.key(0), cluster.key(1)]
+    keys = [key_in([[0, 99]]), key_in([[8192, 8291]])]
     code = "#!lua name=lib\nredis.register_function('f', function() return {} end) --" + "x" * 1500
     with gateway.connect(60) as client:
         assert client.call("FUNCTION", "LOAD", code.format(1)) == "lib"
         drop_packets(f"tcp dport {first.port} ip length > 1000")
         client.send(("FUNCTION", "LOAD", "REPLACE", code.format(2)))
         wait_until(lambda: second.call("FCALL", "f", 1, keys[1]) == 2, "the load at the second shard")
-        for shards in 1, 2:
-            cluster.run("reshard", first.address, "--shards", shards, "--yes")
-        assert gateway.call("FCALL", "f", 1, keys[1]) == 1
+        keys.append(split_the_first_shard(cluster))
+        assert first.call("FCALL", "f", 1, keys[0]) == 1
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == "lib"
-        assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2]
+        assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2, 2]
 
 
 def test_a_function_reaches_a_new_shard_of_which_the_gateway_has_not_heard(network, make_cluster):
     cluster = make_cluster(shards=2, replicas=0, spares=1)
     gateway, first = cluster.add_gateway(), cluster.primary(0)
-    keys = [cluster.key(0), cluster.key(1)]
+    keys = [key_in([[0, 99]]), key_in([[8192, 8291]])]
     code = "#!lua name=lib\nredis.register_function('f', function() return {} end) --" + "x" * 1500
     with gateway.connect(60) as client:
         assert client.call("FUNCTION", "LOAD", code.format(1)) == "lib"
@@ -261,16 +268,14 @@ def test_a_function_reaches_a_new_shard_of_which_the_gateway_has_not_heard(netwo
         gateway.pause()
         pushes = [f"tcp sport {node.port} @ih,0,8 {ord('>')}" for node in cluster.nodes if node is not first]
         drop_packets(*pushes)
-        for shards in 1, 2:
-            cluster.run("reshard", first.address, "--shards", shards, "--yes")
+        keys.append(split_the_first_shard(cluster))
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         drop_packets(*pushes)
-        wait_until(lambda: first.call("FCALL", "f", 1, keys[0]) == 2, "the load at the first shard")
         gateway.resume()
         time.sleep(0.5)
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == "lib"
-        assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2]
+        assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2, 2]
 
 
 def test_a_shard_that_has_lost_a_script_does_not_speak_for_the_others(make_cluster):
