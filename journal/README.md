@@ -33,6 +33,10 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [Routing by changes](decisions/routing-by-changes.md). Send the data thread only what has changed.
 - [Closing a killed node's sockets before its memory is freed](decisions/sockets-of-a-killed-node.md). Leave the freeing of memory to a second process.
 
+### Functions
+
+- [Functions in moves](decisions/functions-in-moves.md). a move's target declines a range unless it has exactly the source's libraries.
+
 ### Gateways and clients
 
 - [Client-side caching](decisions/client-side-caching.md). Track reads on the shared link, and settle every doubt with a null.
@@ -132,6 +136,11 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [The log is short when that is cheap, and long when it is not](decisions/when-to-compact.md). Keep the log short only when that is cheap.
 - [The log is written over its own old files, in physical sectors](decisions/writing-less-to-the-disk.md). The log is written over its own old files, in physical sectors.
 
+### Subject
+
+- [A restarted source waits](decisions/a-restarted-source-waits.md). A source that has restarted serves only on its standby's word or an operator's, and never after a timeout.
+- [No blocking pop after the end of input](decisions/no-pop-after-the-end-of-input.md). A blocking pop takes nothing once its client has closed the sending side, at a node and through a gateway.
+
 ### The cluster's state
 
 - [Refusing forged and replayed datagrams without a clock](decisions/bus-replay-protection.md). Refuse replayed datagrams without a clock.
@@ -191,6 +200,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [Tests for the open bugs that had none](runs/tests-for-the-last-open-bugs.md)
 - [The peak on real machines](runs/the-peak-on-real-machines.md)
 - [Waits beside an intact copy that stay](runs/waits-that-stay.md)
+- [Where the time goes at the peak, on 0.3.1](runs/where-the-time-goes-at-0.3.1.md)
 
 ## Bugs
 
