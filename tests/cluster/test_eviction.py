@@ -107,9 +107,15 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
         wait_until(lambda: all(node.call("PUBSUB", "NUMPAT") == 1 for node in cluster.nodes), "the replicas")
         wait_until(lambda: all(node.call("PUBSUB", "CHANNELS") for node in cluster.copies(1)), "the replicas")
         old = cluster.primary(1)
-        old.kill()
+        old.terminate()
         expire_one_in_each_shard()
         assert everything.call("PING") == one.call("PING") == ["pong", ""]
+        old.start()
+        cluster.wait_healthy()
+        cluster.primary(1).kill()
+        for subscriber in everything, one:
+            with pytest.raises(ConnectionError):
+                subscriber.read()
 
         assert client.call("PFADD", "riders", "a", "b") == 1
         assert client.call("PFCOUNT", "riders") == 2

@@ -196,18 +196,35 @@ def test_a_subscriber_is_closed_if_a_primary_stops_with_its_messages_unsent(netw
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
-def test_a_subscriber_to_events_stays_through_a_change_of_primary(make_cluster, fault):
+def test_a_subscriber_to_events_stays_when_its_primary_hands_over_and_stops(make_cluster):
     cluster = make_cluster(shards=1, notify_keyspace_events="K$")
     gateway, (old, *replicas) = cluster.add_gateway(), cluster.copies()
     with gateway.connect() as subscriber:
         assert subscriber.call("PSUBSCRIBE", "__key*")
-        wait_until(lambda: all(node.call("PUBSUB", "NUMPAT") for node in replicas), "the spare links")
-        getattr(old, fault)()
+        wait_until(lambda: all(node.call("CLIENT", "LIST", "TYPE", "pubsub") for node in replicas), "links")
+        old.terminate()
         cluster.wait_for_heir(0, old)
-        time.sleep(1.5 * (fault == "pause"))  # Until the gateway has given the old link up.
         for _ in range(3):
             assert gateway.call("SET", "a", 1) == "OK" and texts(subscriber, 1) == ["set"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize(
+    "subscribe", [("SUBSCRIBE", "__keyspace@0__:a"), ("PSUBSCRIBE", "__key*"), ("PSUBSCRIBE", "*:a")]
+)
+def test_a_subscriber_to_events_is_closed_if_its_primary_fails_with_one_unsent(
+    network, make_cluster, subscribe, fault
+):
+    cluster = make_cluster(shards=1, notify_keyspace_events="K$")
+    gateway, old = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as subscriber:
+        assert subscriber.call(*subscribe)
+        ports = ", ".join(re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub")))
+        drop_packets(f"tcp sport {old.port} tcp dport {{ {ports} }} tcp flags psh")
+        assert old.call("SET", "a", 1) == "OK"
+        getattr(old, fault)()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
 
 
 @pytest.mark.parametrize("replicas", [0, 2])

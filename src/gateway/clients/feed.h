@@ -123,7 +123,6 @@ class Subscriber::Feed final : public Link {
   }
 
   std::deque<Asked> asked;
-  std::int64_t run = 0;  // Its node's.
   bool questioned = false;
   std::optional<Debt> debt;
   bool asked_for_messages = false;

@@ -65,13 +65,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     return;
   }
   if (asked.for_messages) return take_mark(feed, error ? 0 : tokens[0].integer);
-  if (asked.for_run) {
-    feed.questioned = false;
-    feed.run = tokens[0].integer;
-    const auto suspect = suspects_.extract(feed.node());
-    if (suspect && suspect.mapped() == feed.run) user_.on_subscription_broken();
-    return;
-  }
+  if (asked.for_run) return void(feed.questioned = false);
   const auto entry = entries_.find(asked.key);
   if (entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
   if (asked.for_places) {
@@ -114,8 +108,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   placement.joined = entry->second.awaited && !is_everywhere(asked.key) ? commands::kAllLanes : 0;
   for (auto& [other, each] : entry->second.feeds) each.answers = 0;
   if (asked.key.first == ChannelKind::kEvents && feed.is_mute()) {
-    if (!owner_.lookout.found_events)
-      std::erase_if(lost_events_, [&](const auto& lost) { return lost.first == feed.node(); });
+    unheard_.erase(feed.node());
     share_lookout();
   } else if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second)) {
     feed.ask_whether_late(asked.key);

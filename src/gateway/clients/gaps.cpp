@@ -7,22 +7,18 @@ namespace quorate::gateway {
 
 // What its node sends from now on is lost, unless another feed brings that too.
 void Subscriber::note_break(Feed& feed) {
-  if (!feed.leaving.empty()) suspects_.emplace(feed.node(), feed.run);
   abandon_leaving(feed);
   for (auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed) continue;
     // No other node has the messages that a primary had confirmed and not yet sent when it failed.
     if (key.first == ChannelKind::kShard && !entry.awaited) return user_.on_subscription_broken();
-    if (const auto slot = placement->second.events_of) lost_events_.emplace(feed.node(), *slot);
+    if (placement->second.events_of) miss_events(feed);
     const auto covers = [&, lanes = entry.lanes](const auto& other) {
       return other.first != &feed && other.second.is_whole(lanes);
     };
     if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
       return user_.on_subscription_broken();
-    // A mute node says on the next link whether it still is.
-    if (key.first == ChannelKind::kEvents && feed.is_mute()) continue;
-    if (!is_everywhere(key) && placement->second.needed) suspects_.emplace(feed.node(), feed.run);
   }
 }
 
@@ -34,21 +30,19 @@ void Subscriber::await_last_events(Feed& feed, Placement& placement) {
   feed.request({"GATEWAY", "RUN"}, {.after_events_of = slot});
 }
 
-// Only a failure excuses the loss of a primary's last events, and the slot's next primary knows of that.
-void Subscriber::ask_about_lost_events() {
-  std::erase_if(lost_events_, [&](const auto& lost) {
-    const auto& [node, slot] = lost;
-    if (map_.owner(slot) == kNoShard || map_[map_.owner(slot)].primary == node) return false;
-    const auto feed = feeds_.find(map_[map_.owner(slot)].primary);
-    if (feed == feeds_.end() || !feed->second->ready()) return false;
-    feed->second->request({"GATEWAY", "HANDED", std::to_string(slot)}, {.whether_late = true});
-    return true;
-  });
+// A primary may have acknowledged changes whose events it had not sent. Only a twin can be spared, for as
+// long as no node is seen to have notifications on.
+void Subscriber::miss_events(const Feed& feed) {
+  const auto names_events = [](const auto& each) {
+    return each.first.first != ChannelKind::kEvents && is_of_events(each.first.first, each.first.second);
+  };
+  unheard_.insert(feed.node());
+  if (!feed.is_mute() || owner_.lookout.found_events || std::ranges::any_of(entries_, names_events))
+    user_.on_subscription_broken();
 }
 
 void Subscriber::abandon_leaving(Feed& feed) {
-  for (const Slot slot : std::exchange(feed.owes_events_of, {})) lost_events_.emplace(feed.node(), slot);
-  if (!lost_events_.empty()) retry_soon();
+  if (!std::exchange(feed.owes_events_of, {}).empty()) miss_events(feed);
   for (const Key& key : std::exchange(feed.leaving, {})) {
     const auto entry = entries_.find(key);
     if (entry != entries_.end() && key.first == ChannelKind::kShard && !entry->second.awaited)
@@ -82,22 +76,6 @@ void Subscriber::close_if_deaf(Entry& entry, const std::vector<Source>& sources,
   if (!deaf) return;
   due_ = std::min(due_, now + kLongestFeedPause);
   if (now >= entry.deaf_since + Link::kLongestSilence) user_.on_subscription_broken();
-}
-
-// It dials each until that answers, or has failed.
-void Subscriber::question_suspects(Instant now) {
-  if (suspects_.empty()) return;
-  const std::vector<Address> live = map_.nodes();
-  std::erase_if(suspects_,
-                [&](const auto& suspect) { return !std::ranges::binary_search(live, suspect.first); });
-  for (const auto& [node, run] : suspects_) {
-    due_ = std::min(due_, now + kLongestFeedPause);
-    if (!feeds_.contains(node) && dialler_.is_crowded(node)) continue;
-    std::unique_ptr<Feed>& feed = feeds_[node];
-    if (!feed) feed = std::make_unique<Feed>(*this, node);
-    feed->wanted = true;
-    feed->ask_for_run();
-  }
 }
 
 }  // namespace quorate::gateway

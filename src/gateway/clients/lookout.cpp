@@ -8,7 +8,7 @@ namespace quorate::gateway {
 void Subscriber::share_lookout() {
   if (count(ChannelKind::kEvents) == 0) return leave_lookout();
   Lookout& lookout = owner_.lookout;
-  if (lookout.found_events) return has_rested_ ? user_.on_subscription_broken() : void();
+  if (lookout.found_events) return has_rested_ || !unheard_.empty() ? user_.on_subscription_broken() : void();
   if (lookout.holder == nullptr) lookout.holder = this;
   if (lookout.holder == this && !lookout.found_all_mute) {
     const Entry& twin = entries_.lower_bound({ChannelKind::kEvents, ""})->second;

@@ -300,8 +300,6 @@ void Subscriber::place_all(Instant now) {
     close_if_held_too_long(entry, now);
     subscribed |= settle(key, entry, now);
   }
-  question_suspects(now);
-  ask_about_lost_events();
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     Feed& feed = *each->second;

@@ -178,10 +178,9 @@ class Subscriber {
   void drop(Entry& entry, Feed& feed);
   void note_break(Feed& feed);
   void await_last_events(Feed& feed, Placement& placement);
-  void ask_about_lost_events();
+  void miss_events(const Feed& feed);
   void abandon_leaving(Feed& feed);
   void close_if_deaf(Entry& entry, const std::vector<Source>& sources, Instant now);
-  void question_suspects(Instant now);
   // Its command may yet fail, and the client would then take a message for a later command's reply.
   bool is_early(const Entry& entry) const { return awaited_ > 0 && entry.command == command_; }
   void take_up(Feed& feed);
@@ -218,11 +217,7 @@ class Subscriber {
   const Owner owner_;
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
-  // Nodes whose messages it may have missed, each with its run at that time. One that is still in that run
-  // has gone on. One that has failed has lost only what it had in hand.
-  std::map<Address, std::int64_t> suspects_;
-  // A slot of each primary whose last events it may have lost with a link.
-  std::set<std::pair<Address, Slot>> lost_events_;
+  std::set<Address> unheard_;  // Primaries that were mute when their links ended, and have not said so since.
   std::set<Address> awaits_room_at_;
   std::array<std::size_t, 4> counts_{};
   std::size_t bytes_ = 0;
