@@ -5,17 +5,21 @@
 
 namespace quorate {
 
-// Level 0 stands for the releases before there were levels, with which no later one can talk.
+// Lower levels than the fourth are not spoken, though stored maps may have them. Level 0 stands for the
+// releases before there were levels.
 using ProtocolLevel = unsigned;
-inline constexpr ProtocolLevel kFirstProtocolLevel = 1;  // Stored maps may have it, but it is not spoken.
+inline constexpr ProtocolLevel kFirstProtocolLevel = 1;  // That of a stored value which gives none.
 inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
 inline constexpr ProtocolLevel kThirdProtocolLevel = 3;
-inline constexpr ProtocolLevel kFourthProtocolLevel = 4;  // Release 0.3.1.
-inline constexpr ProtocolLevel kFifthProtocolLevel = 5;   // Release 0.4.0.
+inline constexpr ProtocolLevel kFourthProtocolLevel = 4;                     // Release 0.3.1.
+inline constexpr ProtocolLevel kFifthProtocolLevel = 5;                      // Release 0.4.0.
+inline constexpr ProtocolLevel kLowestProtocolLevel = kFourthProtocolLevel;  // That this program speaks.
 
 ProtocolLevel highest_protocol_level();  // That this program knows.
 
 // Why a peer that knows only `peers` is refused where `needed` is in force, and what to do about it.
 std::string why_too_old(ProtocolLevel peers, ProtocolLevel needed);
+// The same for a running cluster whose level in force is below the lowest.
+std::string why_cluster_too_old();
 
 }  // namespace quorate

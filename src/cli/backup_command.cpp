@@ -152,7 +152,6 @@ int restore(const Arguments& arguments, const Settings& settings) {
   if (arguments.given("--match")) selection.pattern = settings.pattern;
   selection.force = settings.force;
   selection.slots = chosen_slots(arguments, settings);
-  tools::Session(settings.job().seed, settings.job().access).require_second_level();
   const std::vector<tools::Claim> numbers =
       tools::number_a_run(settings.job(), selection.slots.value_or(SlotSet::all()));
   fmt::print(stderr, "Checking the backup\n");

@@ -110,9 +110,6 @@ Json recover_step(client::Client& client, const RecoverArguments& options) {
       throw std::runtime_error("no shard can be recovered as things stand, so none was changed");
     }
   }
-  if (!report.contains("refusal"))
-    throw std::runtime_error(
-        "that node runs an earlier release, which could make two sides; upgrade the survivors first");
   if (const Json& refusal = report.at("refusal"); !refusal.is_null())
     throw std::runtime_error(shown(refusal));
   confirm("Acknowledged writes may be lost.", options.yes);
@@ -172,6 +169,7 @@ bool await_next_step(client::Client& client, const Json& report, const RecoverAr
 
 int recover(const RecoverArguments& options) {
   client::Client client = options.target.connect();
+  tools::require_spoken_level(tools::administer(client, "STATUS"));
   Json done = recover_step(client, options);
   if (done.is_null()) {
     const Json status = tools::administer(client, "STATUS"), request = options.request();

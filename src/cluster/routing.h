@@ -26,7 +26,7 @@ struct RoutingHead {
   // The sum of the tenures that each shard's latest recovery began, with those of retired shards.
   std::uint64_t recoveries = 0;
   Epoch current_epoch;
-  ProtocolLevel level = kSecondProtocolLevel;
+  ProtocolLevel level = kLowestProtocolLevel;
   bool isolated = false;        // This node has long heard from no other, so all of this may be old.
   bool too_few_voters = false;  // Most have failed or restarted, so no election can end.
   std::string_view barred;      // If this node takes part in nothing, words for the error.

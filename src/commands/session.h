@@ -60,7 +60,7 @@ struct Session {
     bool operator==(const SubscriptionCounts&) const = default;
   };
   SubscriptionCounts subscription_counts() const;
-  bool takes_codes() const { return gateway_level >= kThirdProtocolLevel; }  // With its refusals.
+  bool takes_codes() const { return gateway_level != 0; }  // With its refusals.
   bool tracks_for_gateway() const { return expectation && expectation->in_force && expectation->tracks; }
   std::size_t held_bytes() const;  // Memory taken by queued commands, watches, subscriptions and a wait.
 
@@ -78,7 +78,7 @@ struct Session {
   bool hears_turns = false;  // It has sent GATEWAY RUN, so its messages' ids are whole.
   bool proven_operator = false;     // By QUORATE PROVE.
   bool closing = false;             // It sent QUIT: read no more, and close once its replies have left.
-  ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, from the third level on.
+  ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, once the gateway has had a map.
   std::uint64_t place = 0;          // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
   std::uint64_t offer = 0;          // The place for which it was last told READY, until its next request.
   Epoch resumes_from;               // For its next SSUBSCRIBE, by GATEWAY RESUME.

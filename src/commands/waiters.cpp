@@ -16,7 +16,7 @@ constexpr std::size_t kMostOffers = 128;
 constexpr std::size_t kExtraOffersPerLapse = 7;
 
 bool gets_offers(const Session& session) {
-  return session.gateway_level >= kThirdProtocolLevel && !QUORATE_BROKEN("N11_offer");
+  return session.gateway_level != 0 && !QUORATE_BROKEN("N11_offer");
 }
 
 // How many waiters it may be able to serve. A stream's first reader may take all that its group has left.

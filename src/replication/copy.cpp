@@ -184,9 +184,9 @@ Offset Copy::reach() const {
 void Copy::count_copies(const View& view) {
   absent_copies_ = view.copies - std::min<std::size_t>(view.copies, view.in_sync.size());
   needs_a_copy_ = view.in_sync.size() < view.min_copies;
-  thrift_.physical_sectors = view.third_level;
+  thrift_.physical_sectors = true;
   // F4: a shard's only log proves nothing if it looks frayed.
-  thrift_.blank_end = !view.third_level || (view.in_sync.size() < 2 && !QUORATE_BROKEN("F4_blank_end"));
+  thrift_.blank_end = view.in_sync.size() < 2 && !QUORATE_BROKEN("F4_blank_end");
 }
 
 void Copy::tend_old_log(Instant now) {

@@ -52,7 +52,7 @@ class Disk {
     LogMark start;  // A cursor can read from here on.
     std::uint64_t space = 0;
   };
-  // How the log may save the disk some writing. The defaults save none, as they must below protocol level 3.
+  // How the log may save the disk some writing. The defaults save none.
   struct Thrift {
     bool physical_sectors = false;  // A write is padded to those, and not to a page.
     // Only zeros may follow the log's end, so that it loads as frayed only if it is. That rules out spares.
@@ -96,7 +96,7 @@ class Disk {
   // Makes the records so far outlive the process, and returns how far they do. That trails the end while some
   // wait for room in the ring, or for the ring's key to be saved. Records that nobody keeps may be lost.
   virtual LogMark keep() = 0;
-  // From now on, later records can be read from the ring only with the folder. It needs protocol level 3.
+  // From now on, later records can be read from the ring only with the folder.
   virtual void encrypt_ring() = 0;
   // Says whether the synced log has every write that this copy will have acknowledged.
   virtual void set_ring_dispensable(bool dispensable) = 0;
@@ -127,7 +127,6 @@ class Disk {
 
   // Gives up any snapshot being written.
   virtual void begin_snapshot() = 0;
-  // Pieces may be compressed only from protocol level 2.
   virtual void add_piece(std::string piece, bool compress) = 0;
   // False while too many pieces wait for the disk.
   virtual bool snapshot_has_room() const = 0;

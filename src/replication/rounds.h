@@ -29,7 +29,6 @@ class Rounds {
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
   std::optional<Round> execute(std::string_view entries);
 
-  // Does nothing below protocol level 3.
   void mark(const feed::Mark& mark);
   bool followed() const { return followed_; }
   void set_followed(bool followed) { followed_ = followed; }  // As in feed::TimeMark.

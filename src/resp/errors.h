@@ -49,7 +49,7 @@ struct Redirect {
 };
 std::optional<Redirect> parse_redirect(std::string_view error);  // Of a MOVED.
 
-// From the third protocol level on, a gateway may ask for refusals with their Reason's number, so that it
+// A gateway may ask for refusals with their Reason's number, so that it
 // does not depend on their words. Such a reply is a blob error, which no command or script can produce. Its
 // body is the number and then the plain reply: "!18\r\n2-TRYAGAIN Not now\r\n".
 void write_refusal(Buffer& out, const Refusal& refusal, bool coded);

@@ -1,4 +1,4 @@
-// What a node pushes about its load, between the replies on a gateway's shared link of level 3.
+// What a node pushes about its load, between the replies on a gateway's shared link.
 #pragma once
 
 #include <optional>

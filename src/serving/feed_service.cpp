@@ -20,8 +20,6 @@ std::optional<std::string_view> FeedService::refusal(const cluster::Routing& rou
   const ClusterId own = routing.cluster, wanted = request.cluster ? request.cluster : own;
   if (!own || (wanted != own && (!related(wanted, own) || succeeds(wanted, own))))
     return "ERR This node is not in the cluster that the feed follows";
-  if (routing.level < kThirdProtocolLevel)
-    return "ERR A feed needs protocol level 3; upgrade every node first";
   return std::nullopt;
 }
 

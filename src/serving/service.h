@@ -45,9 +45,7 @@ class Service {
     if (router.cut_off() && !replies.empty()) abandon();
   }
   // As ShardCopy::set_time.
-  void set_time(std::int64_t millis, bool known) {
-    replica_.set_time(router.routing().level < kThirdProtocolLevel ? 0 : known ? millis : feed::kUndated);
-  }
+  void set_time(std::int64_t millis, bool known) { replica_.set_time(known ? millis : feed::kUndated); }
   // Of the latest record that this node's copy follows.
   Epoch epoch() const { return replica_.view() != nullptr ? replica_.view()->epoch : Epoch(); }
   // What the loop may sleep through. A follower does not keep clients of its own waiting.

@@ -83,7 +83,7 @@ def test_a_node_claims_no_message_from_before_a_subscription(make_cluster):
     node = make_cluster(shards=1, replicas=0).primary()
     with node.connect() as link:
         link.call("HELLO", 3)
-        link.call("GATEWAY", "HELLO", "test", "LEVEL", 3)
+        link.call("GATEWAY", "HELLO", "test", "LEVEL", 4)
         link.call("SUBSCRIBE", "{a}")
         wait_until(lambda: not isinstance(link.call("GATEWAY", "COVERED", "subscribe", "{a}"), Error))
         for channel in "{a}1", "{a}2", "{a}3":

@@ -140,13 +140,13 @@ def test_a_refusal_that_another_client_got_does_not_answer_a_repeat(make_cluster
             assert client.pipeline(attempt)[-1].code == code
 
 
-def test_an_earlier_gateway_still_gets_the_oom_by_which_it_keeps_order(make_cluster):
+def test_a_gateways_repeat_in_a_transaction_is_in_doubt_at_a_full_node(make_cluster):
     node = make_cluster(shards=1, replicas=0, maxmemory="8mb").primary()
     (*queued, run), first = ways_to_charge("old")["beside a write"]
     with node.connect() as client:
         assert client.pipeline([*queued, run])[-1] == first
     fill(node)
-    for level, code in (3, "EXECABORT"), (4, "INDOUBT"):
-        with node.connect() as link:
-            link.call("GATEWAY", "HELLO", "test", "LEVEL", level)
-            assert link.pipeline([*queued, ("TAGGED", tag(1, "a", session=level), *run)])[-1][0].code == code
+    with node.connect() as link:
+        assert "upgrade the gateway" in str(link.call("GATEWAY", "HELLO", "test", "LEVEL", 3))
+        link.call("GATEWAY", "HELLO", "test", "LEVEL", 4)
+        assert link.pipeline([*queued, ("TAGGED", tag(1, "a"), *run)])[-1][0].code == "INDOUBT"

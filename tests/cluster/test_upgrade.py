@@ -1,23 +1,18 @@
-"""Upgrades to a later release, for which quorate_next stands, or with `make upgrade-test` from earlier ones."""
+"""Upgrades to a later release, for which quorate_next stands, or with `make upgrade-test` from 0.3.1."""
 
 import hmac
 import itertools
-import json
 import os
 import re
-import shutil
 import socket
 import struct
 import subprocess
-import tarfile
 import time
-from pathlib import Path
 
 import pytest
-from harness import QUORATE, quorate, wait_until
+from harness import QUORATE, wait_until
 from harness.network import cut, in_group, private_network
 from message_traffic import MessageTraffic
-from test_clocks import Clocks
 
 EARLIER = os.environ.get("QUORATE_EARLIER")
 OLD, NEW = (EARLIER, QUORATE) if EARLIER else (QUORATE, QUORATE + "_next")
@@ -204,7 +199,7 @@ def test_a_program_below_the_level_in_force_is_refused_and_told_why(make_cluster
 
 def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
     node = make_cluster(shards=1).primary()
-    bus, advice = (node.host, node.port + 10000), "it runs release 56c292e or an earlier one"
+    bus, advice = (node.host, node.port + 10000), "it runs a release before 0.3.1"
     # Sender, receiver and number; then the addressee and the old format's first byte.
     datagram = struct.pack("<QQQQB", 1, int(node.admin("NODE")["run"], 16), 1, 0, 1)
     with socket.socket(type=socket.SOCK_DGRAM) as old:
@@ -218,69 +213,25 @@ def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
     wait_until(lambda: node.log().count(advice) == 2, "the link's refusal")
 
 
-def test_a_node_of_level_1_is_refused_by_name(make_cluster):
+def test_a_node_of_level_3_is_refused_by_name(make_cluster):
     node = make_cluster(shards=1, start=False).nodes[0]
     node.start()
-    old = node.admin("NODE") | {"protocol_level": 1}
+    old = node.admin("NODE") | {"protocol_level": 3}
     refusal = node.admin("CREATE", nodes=[old], shards=1, replicas=0)
-    assert "upgrade every node to 0.2.1 first" in str(refusal)
+    assert "upgrade every node to 0.3.1 first" in str(refusal)
 
 
-if EARLIER and EARLIER.endswith("0.2.1"):
-
-    def test_a_cluster_that_is_still_at_level_1_is_not_joined_until_its_last_node_is_upgraded(
-        make_cluster, folder
-    ):
-        """Five nodes of 0.2.0 have been upgraded to 0.2.1, and the sixth is dead."""
-        with tarfile.open(Path(__file__).parents[1] / "fixtures/1ca9f06/disk-stopped.tar.xz") as tar:
-            tar.extractall(folder / "saved")
-        cluster = make_cluster(shards=2, start=False)
-        recorded = json.loads((folder / "saved/nodes.json").read_text())
-        for node, old in zip(cluster.nodes, recorded, strict=True):
-            node.rack, node.program = old["rack"], OLD
-            shutil.copytree(folder / "saved" / old["id"], node.dir)
-        late = cluster.nodes.pop()
-        dead, upgraded = recorded[-1]["id"], cluster.nodes[-1]
-        cluster.start()
-        wait_until(lambda: len(cluster.status()["nodes"]) == 6 and levels(cluster) == {1})
-        for tool, *rest in [("reshard", "--shards", 1), ("restore", folder / "saved")]:
-            refused = quorate(tool, cluster.address, *rest, "--yes", program=NEW, check=False)
-            assert "level of release 0.2.0, so nothing was changed" in refused.stderr
-
-        upgraded.kill()
-        upgraded.program = NEW
-        upgraded.start()
-        wait_until(lambda: "so this node takes no part" in upgraded.log(), "the node to say why")
-        assert re.search(f"quorate forget it:.* {dead[:8]}", upgraded.log())
-
-        # The way on that the node gave.
-        upgraded.kill()
-        upgraded.program = OLD
-        upgraded.start()
-        cluster.nodes.append(late)
-        late.start()
-        wait_until(lambda: levels(cluster) == {2}, "the level to rise")
-        upgraded.kill()
-        upgraded.program = NEW
-        upgraded.start()
-        highest = lambda: {node["protocol_level"] for node in cluster.nodes[0].admin("STATUS")["nodes"]}  # noqa: E731
-        wait_until(lambda: max(highest()) > 2, "the others to hear of the upgraded node")
-        assert upgraded.log().count("so this node takes no part") == 1
-
-
-def test_a_half_upgraded_cluster_is_restored_whole_or_not_at_all(cluster, folder):
+def test_a_half_upgraded_cluster_is_restored_whole(cluster, folder):
     keys, backup = [cluster.key(shard) for shard in range(3)], folder / "backup"
     assert [cluster.call("SET", key, "saved") for key in keys] == ["OK"] * 3
     for node in cluster.copies(0):
         install(cluster, node, NEW)
     cluster.program = NEW
     cluster.run("backup", cluster.address, backup)
-    plan = cluster.run("restore", cluster.address, backup, "--match", "*", "--replace", "--plan", check=False)
-    assert plan.returncode == (1 if min(levels(cluster)) < 4 else 0)
-    for options, possible in ([], True), (["--match", "*", "--force"], min(levels(cluster)) >= 3):
+    for options in [], ["--match", "*"]:
         assert [cluster.call("SET", key, "later") for key in keys] == ["OK"] * 3
-        cluster.run("restore", cluster.address, backup, "--replace", "--yes", *options, check=possible)
-        assert [cluster.call("GET", key) for key in keys] == ["saved" if possible else "later"] * 3
+        cluster.run("restore", cluster.address, backup, "--replace", "--yes", *options)
+        assert [cluster.call("GET", key) for key in keys] == ["saved"] * 3
 
 
 def test_a_gateways_links_take_up_the_new_level(cluster):
@@ -325,28 +276,3 @@ def test_recover_goes_back_to_a_half_upgraded_side_or_says_to_upgrade(make_clust
         wait_until(
             lambda: re.search("The roll is recovered|upgrade this side", recover(others[0], [survivor]))
         )
-
-
-if EARLIER and EARLIER.endswith("0.3.0"):
-
-    def test_no_write_is_undated_while_an_earlier_release_may_feed_it(make_cluster, folder):
-        cluster = make_cluster(shards=1, spares=1, start=False, hold_time="10ms")
-        for node, rack in zip(cluster.nodes, "abcd", strict=True):
-            node.rack, node.program = rack, OLD
-        clocks = Clocks(cluster, folder)
-        cluster.start()
-        cluster.create(1, 2)
-        copies = cluster.copies()
-        assert cluster.call("SET", "plain", "kept") == "OK"
-        wait_until(lambda: all((node.dir / "time").exists() for node in copies), "the clocks to agree")
-        cluster.kill()
-        for node, seconds in zip(copies, (60, 120, 120), strict=True):
-            node.program = NEW
-            clocks.set(node.rack, seconds)
-        cluster.start(copies)
-        wait_until(lambda: all("refuses deadlines" in node.log() for node in copies), "a dispute")
-        time.sleep(8)  # A shard that would go on has time to do so.
-        assert "OK" not in [node.call("SET", "plain", "undated") for node in copies]
-        for node in copies:
-            clocks.set(node.rack, 0)
-        assert cluster.call("GET", "plain") == "kept"

@@ -29,7 +29,7 @@ PROGRAMS = {
     "VALKEY_BIN": str(ROOT / "build-clients/bin"),
     "NODE_PATH": str(ROOT / "tests/clients/node_modules"),
     "KUBE_BIN": str(ROOT / "build-kubernetes/bin"),
-    "QUORATE_EARLIER": str(ROOT / "build-release/quorate-0.2.1"),
+    "QUORATE_EARLIER": str(ROOT / "build-release/quorate-0.3.1"),
 }
 
 

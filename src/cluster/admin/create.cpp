@@ -13,9 +13,9 @@ namespace {
 NodeEntry parse_entry(const Json& node) {
   const auto level = static_cast<ProtocolLevel>(
       node.contains("protocol_level") ? whole_number(node, "protocol_level", 0, 1 << 20) : 0);
-  if (level < kSecondProtocolLevel)
+  if (level < kLowestProtocolLevel)
     throw Refused(fmt::format("{:.300} cannot join: {}", node.value("address", "a node"),
-                              why_too_old(level, kSecondProtocolLevel)));
+                              why_too_old(level, kLowestProtocolLevel)));
   const auto id = NodeId::parse(node.at("id").get<std::string>());
   const auto address = Address::parse(node.at("address").get<std::string>());
   const auto bus = Address::parse(node.at("bus").get<std::string>());

@@ -90,11 +90,7 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   for (const RevivalPlan& plan : dead) await_verdicts(plan.record->shard());
   const SilentNodes silent(map_, call_.present(), scope.gone);
   const SilentNodes::Nodes side = lost ? silent.side_of_cluster() : find_sides(silent, dead);
-  std::string refusal = silent.refusal(side);
-  const auto is_too_old = [](const NodeEntry* node) { return node->highest_level < kThirdProtocolLevel; };
-  if (!refusal.empty() && !call_.left_out().empty() && std::ranges::any_of(side, is_too_old))
-    refusal.insert(0,
-                   "a node of release 0.2.1 that was left out cannot answer, so upgrade this side first; ");
+  const std::string refusal = silent.refusal(side);
 
   std::string roll = describe_seats();
   std::map<ShardId, Record> records;
@@ -106,7 +102,7 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
     records = latest_records();
     std::uint64_t top = map_.top_ballot_number();
     for (const auto& [shard, record] : records) top = std::max(top, ballot_number_of(record.epoch));
-    const std::uint64_t number = number_for_recovery(top, map_.common_level(), log_.unix_ms(), random_);
+    const std::uint64_t number = number_for_recovery(top, log_.unix_ms(), random_);
     roll = describe_lost_roll(settle_slots(records, map_, call_.holdings(), number));
   }
   Json report = {{"roll_lost", lost},
@@ -148,11 +144,6 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
 
 // The nodes that are not barred could still hold ballots, whose records the new roll would lack.
 void Recovery::bar_the_rest() {
-  for (const NodeId& id : call_.present()) {
-    if (const NodeEntry* node = map_.node(id); node && node->highest_level < kThirdProtocolLevel)
-      throw Refused(fmt::format("{} runs an earlier release, which cannot go back; upgrade this side first",
-                                node->name()));
-  }
   for (const NodeId& node : call_.present()) outbox_.send(node, Reborn{.soon = true});
   throw Refused("the nodes that were not yet barred are stopping first; ask again");
 }
@@ -176,9 +167,8 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   reborn_.assign(call_.present().begin(), call_.present().end());
   std::erase(reborn_, map_.id);
   Roll roll = founding_roll(map_, old.number + kRollNumbersSkipped, old.replicas);
-  roll.level = std::max(roll.level, old.level);
   roll.recovered = true;
-  if (follows_clock(roll.ballot_number, roll.level)) roll.cold_from = roll.ballot_number;
+  if (follows_clock(roll.ballot_number)) roll.cold_from = roll.ballot_number;
   // A recovery that began since, while this node stalled, must count as the later.
   const std::uint64_t age_ms = to_millis(timers_.now() - call_.began());
   const std::uint64_t called_ms = log_.unix_ms() - std::min(age_ms, log_.unix_ms());

@@ -71,7 +71,7 @@ void Suspicion::ask(const std::optional<Prepare>& prepare) {
   }
   const Check check{suspect_.id, suspect_.run, grounds_.refused, grounds_.rack,
                     sampling_ ? std::nullopt : prepare};
-  if (sampling_ || !outbox_.coordinated() || std::exchange(handed_over_, true))
+  if (sampling_ || !outbox_.large_roll() || std::exchange(handed_over_, true))
     return canvass_.ask(voters, check);
   outbox_.coordinators().keep_away_from(suspect_);
   canvass_.hand_over(check, grounds_.in_sync);

@@ -39,15 +39,13 @@ void SealKeeper::load(const FoundSeal& found, bool new_id) {
   // A cluster's only node has no keeper, and its traces are as recent as a beat would be.
   needs_match_ = found.match == Match::kButForTimes && !(found.traced && map_.entries().size() == 1);
   if (found.match == Match::kUnknown) unseal(state_);
-  // Below the third protocol level a folder may be moved freely, as it may under 0.2.1.
-  const bool may_move = found_beat_ == 0 && !may_be_in_force();
-  if (saved && found.match == Match::kNo && !may_move && !QUORATE_BROKEN("F1_seal"))
+  if (saved && found.match == Match::kNo && !QUORATE_BROKEN("F1_seal"))
     doubt("its files are not the ones that this node sealed, so it has been copied, moved or put back");
   store_.set_standing(shown(state_.votes));
 }
 
 std::optional<std::string> SealKeeper::blank_seal() const {
-  if (found_beat_ != 0 || doubted_ || !may_be_in_force() || QUORATE_BROKEN("F1_blank")) return std::nullopt;
+  if (found_beat_ != 0 || doubted_ || QUORATE_BROKEN("F1_blank")) return std::nullopt;
   return stored(SealState());
 }
 
@@ -129,7 +127,7 @@ void SealKeeper::on(const replication::Logged& logged) {
 }
 
 Standing SealKeeper::shown(Standing saved) const {
-  if (!in_force()) return Standing::kUnsealed;
+  if (!map_.formed()) return Standing::kUnsealed;
   if (!judged_ && !QUORATE_BROKEN("F3_judged")) return Standing::kUnjudged;
   return saved == Standing::kSound && inquiry_.wait_is_over() ? Standing::kTrusted : saved;
 }
@@ -163,7 +161,7 @@ void SealKeeper::redeem() {
 }
 
 bool SealKeeper::owes_save() const {
-  return in_force() && (judged_ || QUORATE_BROKEN("F2_early")) &&
+  return map_.formed() && (judged_ || QUORATE_BROKEN("F2_early")) &&
          (verdict_unsaved_ || changed_ || untold_ > 0 || ledger_.unsaved());
 }
 
@@ -177,7 +175,7 @@ bool SealKeeper::save_is_due() {
 }
 
 void SealKeeper::turn() {
-  if (!in_force()) return;
+  if (!map_.formed()) return;
   // An older folder has an older map, which may lack the nodes that have its later beats.
   if (!running_copy_) inquiry_.ask_new_keepers();
   inquiry_.turn();

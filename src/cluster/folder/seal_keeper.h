@@ -46,16 +46,12 @@ class SealKeeper {
   }
   // The log is doubted, and no save has yet tried to note that this copy began after that.
   bool resealing(CopyId copy) const {
-    return in_force() && state_.log == Standing::kDoubted && noted_copy_ != copy;
+    return map_.formed() && state_.log == Standing::kDoubted && noted_copy_ != copy;
   }
   // How far the stream had got by a beat that the folder lacks, and that came only after its verdict (F6).
   std::optional<Position> take_missed() { return std::exchange(missed_, std::nullopt); }
 
  private:
-  bool in_force() const { return map_.level() >= kThirdProtocolLevel; }
-  bool may_be_in_force() const {
-    return map_.formed() ? in_force() : map_.self().highest_level >= kThirdProtocolLevel;
-  }
   Standing shown(Standing saved) const;
   bool lacks(const LastBeat& last) const;
   void doubt(std::string_view why);

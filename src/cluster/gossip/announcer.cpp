@@ -11,7 +11,7 @@ void Announcer::failed(const NodeEntry& entry) {
   }
   // Maps name the heir from then on, so clients connect to it while it is being elected. Any seat may have
   // left a renewal unfinished.
-  if (outbox_.coordinated() &&
+  if (outbox_.large_roll() &&
       (map_.home_record()->primary().node == entry.id || map_.roll().seat_of(entry.id)))
     return announce(Reach::kEveryone, true);
   outbox_.send(shard_peers, News{.nodes = {entry}});
@@ -48,7 +48,7 @@ void Announcer::announce(Reach reach, bool urgent) {
 void Announcer::own_entry_changed() { spread({.nodes = {map_.self()}}, Reach::kEveryone, false); }
 
 void Announcer::spread(const News& news, Reach reach, bool urgent) {
-  if (!outbox_.coordinated()) return outbox_.broadcast(news, reach);
+  if (!outbox_.large_roll()) return outbox_.broadcast(news, reach);
   outbox_.send(map_.shard_peers(), news);
   for (const NodeEntry& entry : news.nodes) {
     std::erase_if(handed_over_.nodes, [&](const NodeEntry& earlier) { return earlier.id == entry.id; });

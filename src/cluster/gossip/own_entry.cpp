@@ -61,11 +61,10 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.unmarked = status.unmarked;
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
-  // A node of level 2 would pass this version on without it.
-  entry.zone = map_.formed() && map_.level() < kThirdProtocolLevel ? "" : zone_;
+  entry.zone = zone_;
   entry.stalled = facts.stalled;
   if (status.exposed) entry.exposed = status.exposed;
-  entry.resealing = facts.resealing && map_.level() >= kFourthProtocolLevel;
+  entry.resealing = facts.resealing;
   entry.tail = status.tail;
   entry.tail_standing = status.tail ? facts.log_standing : Standing::kUnsealed;
   entry.idle_data.reset();
@@ -133,20 +132,11 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   learner_.publish(entry);
 }
 
-// With no coordinator, a returning rack's nodes would all address the whole cluster at once. Those with no
-// seat take turns.
-Duration OwnEntry::broadcast_delay() const {
-  if (owed_ == Audience::kEveryoneNow || !outbox_.large_roll() || outbox_.coordinated() ||
-      map_.roll().seat_of(map_.id))
-    return {};
-  return Duration(map_.run.value % (timing_.own_news_spread_per_node * map_.nodes().size()).count());
-}
-
 void OwnEntry::turn() {
   if (!map_.formed()) return;
   if (map_.self().from_create) owed_ = Audience::kNone;  // It came with the cluster's first map.
   if (owed_ >= Audience::kEveryone)
-    broadcast_at_ = std::min(broadcast_at_, std::max(next_broadcast_, timers_.now() + broadcast_delay()));
+    broadcast_at_ = std::min(broadcast_at_, std::max(next_broadcast_, timers_.now()));
   pressing_ |= owed_ == Audience::kEveryoneNow;
   const bool changed = std::exchange(owed_, Audience::kNone) != Audience::kNone;
   if (timers_.reached_or_wake(broadcast_at_)) {

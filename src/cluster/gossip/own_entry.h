@@ -60,7 +60,6 @@ class OwnEntry {
 
   NodeEntry describe(const OwnFacts& facts) const;
   void meet_rival(const NodeEntry& rival);
-  Duration broadcast_delay() const;
 
   const LocalMap& map_;
   const Timing& timing_;

@@ -15,12 +15,13 @@ bool serves_any_slot(const Map& map) {
   });
 }
 
-// Such as ": a1b2c3d4 at 10.0.0.7:7000". It is empty at a node that has no map.
-std::string nodes_of_first_level(const Map& map) {
+// Such as ". These are older: a1b2c3d4 at 10.0.0.7:7000". It is empty at a node that has no map.
+std::string nodes_of_older_releases(const Map& map) {
   std::string list;
   for (const NodeEntry& node : map.nodes()) {
-    if (node.highest_level < kSecondProtocolLevel)
-      list += fmt::format("{} {} at {}", list.empty() ? ":" : ",", node.id.brief(), node.address.text());
+    if (node.highest_level < kLowestProtocolLevel)
+      list += fmt::format("{} {} at {}", list.empty() ? ". These are older:" : ",", node.id.brief(),
+                          node.address.text());
   }
   return list;
 }
@@ -38,20 +39,17 @@ void PeerFilter::refuse(const Sender& from, std::string_view why) {
             .node = node});
 }
 
-bool PeerFilter::refuse_first_level(const Sender& from) {
-  if (from.highest_level < kSecondProtocolLevel) {
-    refuse(from, why_too_old(from.highest_level, kSecondProtocolLevel));
+bool PeerFilter::refuse_older_level(const Sender& from) {
+  if (from.highest_level < kLowestProtocolLevel) {
+    refuse(from, why_too_old(from.highest_level, kLowestProtocolLevel));
     return true;
   }
-  // Once this node has seen a later level in force, a sender at level 1 is merely behind.
-  if (from.level >= kSecondProtocolLevel || from.roll == 0 || map_.roll().level >= kSecondProtocolLevel)
+  // Once this node has seen a later level in force, a sender at an older one is merely behind.
+  if (from.level >= kLowestProtocolLevel || from.roll == 0 || map_.roll().level >= kLowestProtocolLevel)
     return false;
-  refuse(from,
-         fmt::format("its cluster is at protocol level 1 while it lists a node of release 0.2.0; upgrade "
-                     "each such node to 0.2.1, or quorate forget it{}",
-                     nodes_of_first_level(map_)));
-  // Unlike a node of 0.2.0, the sender would go on hearing this node, and count on it.
-  if (map_.formed() && from.cluster == map_.cluster && !map_.barred()) learner_.bar(kWhyFirstLevel);
+  refuse(from, why_cluster_too_old() + nodes_of_older_releases(map_));
+  // Unlike a node of an older release, the sender would go on hearing this node, and count on it.
+  if (map_.formed() && from.cluster == map_.cluster && !map_.barred()) learner_.bar(kWhyOlderLevel);
   return true;
 }
 

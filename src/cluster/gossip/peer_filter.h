@@ -28,8 +28,9 @@ class PeerFilter {
   // Whether to take the message. A node that is in no cluster joins the first that addresses it by its id.
   // A cluster learns that id only from CREATE, or when the node probes one of its own seeds (D4).
   bool admit(const Sender& from, std::uint64_t addressee, const Message& message);
-  // True if the sender cannot speak level 2, or its cluster does not yet. A node of that cluster is barred.
-  bool refuse_first_level(const Sender& from);
+  // True if the sender cannot speak the lowest level, or its cluster does not yet. If that is this node's
+  // cluster, this node is barred.
+  bool refuse_older_level(const Sender& from);
   std::uint64_t refused() const { return refused_; }
 
  private:

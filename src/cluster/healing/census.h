@@ -31,7 +31,6 @@ struct Census {
     std::optional<std::string_view> awaited_zone;
 
     bool may_take(const NodeEntry* spare) const { return !awaited_zone || spare->zone == *awaited_zone; }
-    bool appointed = false;  // For the planner to fill in. Its primary stays.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
     bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }

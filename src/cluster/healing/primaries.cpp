@@ -116,7 +116,7 @@ std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
     const auto is_fit = [&](const NodeEntry* node) { return std::ranges::count(fit, node) > 0; };
     balance.add_shard(*primary, fit, shard.in_sync >= map.copies());
     for (const NodeEntry* candidate :
-         shard.at_rest() && !shard.appointed ? live_candidates(map, *shard.record) : Group()) {
+         shard.at_rest() && !shard.record->appointed ? live_candidates(map, *shard.record) : Group()) {
       if (is_fit(candidate) && candidate->can_vote && !census.sick_hosts.contains(candidate->host) &&
           !census.unsteady.contains(candidate->id))
         possible.push_back({primary, candidate, shard.record->tenure, !is_fit(primary)});

@@ -92,14 +92,6 @@ void Rebalancer::note_unsteady_nodes(Census& census) {
   }
 }
 
-void Rebalancer::note_appointments(Census& census) {
-  for (auto& [id, shard] : census.shards) {
-    const Instant until = shard.record ? appointments_.stays_until(*shard.record) : Instant();
-    shard.appointed = !timers_.reached(until);
-    if (shard.appointed) plan_at_ = std::min(plan_at_, until);
-  }
-}
-
 void Rebalancer::grant_rebuilds(std::vector<Directive>& directives) const {
   std::map<std::string_view, unsigned> on_host;
   Group waiting;
@@ -143,11 +135,8 @@ void Rebalancer::plan() {
   if (timers_.now() < calm_at) {
     plan_at_ = std::min(plan_at_, calm_at);
   } else if (directives.empty() && !resharding) {
-    note_appointments(census);
     note_unsteady_nodes(census);
     directives = plan_hand_overs(map_, census);
-    for (const Directive& hand_over : directives)
-      appointments_.directed(shard_of(Epoch(std::get<Succeed>(hand_over.message).tenure.value)));
     if (directives.empty()) copies.untangle();
     if (!directives.empty()) next_spread_ = timers_.now() + timing_.spread_every;
   }
@@ -163,7 +152,6 @@ void Rebalancer::turn() {
       !timers_.reached_or_wake(plan_at_))
     return;
   plan_at_ = kNever;
-  appointments_.watch();
   if (!acting || map_.cluster_stopping() || !knows_every_copy(map_)) return short_since_.clear();
   plan();
   timers_.wake_by(plan_at_);

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "cluster/gossip/learner.h"
-#include "cluster/healing/appointments.h"
 #include "cluster/healing/census.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
@@ -37,7 +36,6 @@ class Rebalancer {
   std::set<ShardId> overdue_shards(const Census& census);
   void note_sick_hosts(Census& census);
   void note_unsteady_nodes(Census& census);
-  void note_appointments(Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
 
   const LocalMap& map_;
@@ -46,7 +44,6 @@ class Rebalancer {
   Outbox& outbox_;
   const Learner& learner_;
   const unsigned rebuilds_per_host_;
-  Appointments appointments_{map_, timing_, timers_};
   PacedRevision revision_;
   Instant plan_at_ = kNever;
   Instant ask_starved_at_{};

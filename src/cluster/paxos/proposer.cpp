@@ -37,7 +37,7 @@ void Proposer::open(Epoch epoch, Step step) {
 
 void Proposer::canvass(Petition::Request request) {
   canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
-  if (outbox_.coordinated()) canvass_.hand_over(std::move(request), true);
+  if (outbox_.large_roll()) canvass_.hand_over(std::move(request), true);
 }
 
 void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {

@@ -102,7 +102,7 @@ Renewal Renewer::merged_renewal() const {
                   .ballot_number = next_open_number(std::max(top_ballot_number_, map_.top_ballot_number())),
                   .floors = epochs_above_floors(map_),
                   .level = map_.common_level()};
-  renewal.sound = roll.level >= kThirdProtocolLevel && (tally_.is_sound() || QUORATE_BROKEN("F3_sound"));
+  renewal.sound = tally_.is_sound() || QUORATE_BROKEN("F3_sound");
   if (!tally_.remembers()) start_afresh(renewal);
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
@@ -121,19 +121,18 @@ Renewal Renewer::merged_renewal() const {
 // R2. If every node that has answered has an older folder, this roll had a successor already. The two must
 // share no number and no epoch, and the one that is running should replace the one that has stopped.
 void Renewer::start_afresh(Renewal& renewal) const {
-  renewal.cold = renewal.level >= kThirdProtocolLevel;
+  renewal.cold = true;
   // Older folders may have missed any number of cold renewals, and only the clock passes those. Sound ones
   // may be older too, while a node that could expose them is silent.
   const bool proved = renewal.sound && std::ranges::all_of(map_.nodes(), [&](const NodeEntry& node) {
                         return map_.has_heard(node);
                       });
-  const auto number_after =
-      map_.level() >= kFourthProtocolLevel && !proved ? number_for_unproved_renewal : number_for_cold_renewal;
+  const auto number_after = proved ? number_for_cold_renewal : number_for_unproved_renewal;
   // Nodes know the renewal of a roll with no `cold_from` only by its million.
   const std::uint64_t top = renewal.ballot_number;
-  if (map_.roll().cold_from == 0 && follows_clock(top, renewal.level) && top < kFirstClockNumber)
+  if (map_.roll().cold_from == 0 && follows_clock(top) && top < kFirstClockNumber)
     renewal.ballot_number = million_of(top) + kBallotsPerColdStart;
-  renewal.ballot_number = number_after(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
+  renewal.ballot_number = number_after(renewal.ballot_number, log_.unix_ms(), random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);

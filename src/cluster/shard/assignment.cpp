@@ -297,7 +297,7 @@ void Assignment::order_view(const Record& record) {
   if (is_eligible_if_cut(map_, record, map_.self())) view.cut_at = record.shown;
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (const auto& move = record.incoming) {
-    const Record* source = view.fourth_level ? map_.record(move->peer) : nullptr;
+    const Record* source = map_.record(move->peer);
     const NodeEntry* peer = source && !source->retired() ? map_.node(source->primary().node) : nullptr;
     view.incoming = {move->id, move->slots, peer ? std::optional(peer->address) : std::nullopt};
   }

@@ -138,9 +138,9 @@ void note_move(Change& change, const Move& move, std::string_view step) {
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
 }
 
-void give_up_slots(const Map& map, Record& record, const SlotSet& slots) {
+void give_up_slots(Record& record, const SlotSet& slots) {
   constexpr std::size_t kMostRangesHad = 64;  // So that records stay small after any number of moves.
-  if (map.level() >= kThirdProtocolLevel) record.had = (record.had | record.slots).coarsened(kMostRangesHad);
+  record.had = (record.had | record.slots).coarsened(kMostRangesHad);
   record.slots = record.slots - slots;
 }
 
@@ -171,7 +171,7 @@ void step_as_source(const Map& map, Change& change, const WantedChanges& wanted_
     note_move(change, move, "are served by");
     record.outgoing.reset();
   } else if (wanted_changes.drop_move == move.id) {
-    give_up_slots(map, record, move.slots);
+    give_up_slots(record, move.slots);
     move.dropped = true;
     note_move(change, move, "are given up to");
   } else if (wanted_changes.abandon_move == move.id || target_has_added) {
@@ -207,7 +207,6 @@ void step_as_target(const Map& map, Change& change, bool may_add, Epoch epoch) {
 }
 
 void note_leader(const Map& map, Record& record, const NodeEntry& leader) {
-  if (map.level() < kFourthProtocolLevel) return;
   const NodeEntry* old = map.node(record.primary().node);
   if (old && record.leaders.empty()) record.note_leader(old->address);
   record.note_leader(leader.address);
@@ -302,7 +301,7 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
     if (!map.gone(old) && !map.node(old.node)->disk_failing)
       sideline(change.record, {old.node, replication::Symptom::kNoAnswers,
                                "as the primary, it could not get its writes confirmed", true});
-    if (map.level() >= kFourthProtocolLevel) list_eligible(map, change, base);
+    list_eligible(map, change, base);
     return change;
   }
   QUORATE_PROBE("take_over_from_disk");
@@ -311,8 +310,7 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
       map, base, self, epoch,
       fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", in_words(lead->proof)));
   // This node may restart and follow the old primary before the claim is chosen, and then has no proof.
-  if (lead->proof == Proof::kEligible && map.level() >= kFourthProtocolLevel)
-    list_eligible(map, change, base);
+  if (lead->proof == Proof::kEligible) list_eligible(map, change, base);
   return change;
 }
 
@@ -322,7 +320,7 @@ std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntr
   Change change =
       new_tenure(map, base, self, epoch, fmt::format("{} handed over", map.name(base.primary().node)));
   change.record.in_sync.push_back(base.primary());
-  change.record.appointed = for_operator && map.level() >= kThirdProtocolLevel;
+  change.record.appointed = for_operator;
   change.needs_yield = true;
   return change;
 }
@@ -359,7 +357,7 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   add_revival(change.record,
               {change.record.tenure, has_data && !rival ? self.idle_data->position : Position(),
                slots_at_stake(map, base)});
-  for (; rival; rival = rival_for_slots(map, change.record)) give_up_slots(map, change.record, rival->slots);
+  for (; rival; rival = rival_for_slots(map, change.record)) give_up_slots(change.record, rival->slots);
   return change;
 }
 

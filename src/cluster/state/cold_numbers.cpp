@@ -35,29 +35,26 @@ bool is_behind(std::uint64_t unix_ms, std::uint64_t top, std::uint64_t lead) {
 
 }  // namespace
 
-std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
-                                      Random& random) {
-  if (follows_clock(top, level) && !QUORATE_BROKEN("D3_cold_by_clock")) {
+std::uint64_t number_for_cold_renewal(std::uint64_t top, std::uint64_t unix_ms, Random& random) {
+  if (follows_clock(top) && !QUORATE_BROKEN("D3_cold_by_clock")) {
     const std::uint64_t step = is_behind(unix_ms, top, kLongestLead) ? kStepWithoutClock : kLeastColdStep;
     return next_open_number(std::max(clock_number_after(top, unix_ms), top + step + random.below(step)));
   }
   return next_open_number(million_of(top) + kBallotsPerColdStart + random.below(kBallotsPerColdStart / 2));
 }
 
-std::uint64_t number_for_unproved_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
-                                          Random& random) {
+std::uint64_t number_for_unproved_renewal(std::uint64_t top, std::uint64_t unix_ms, Random& random) {
   const bool plausible = clock_number(unix_ms) == unix_ms / 10;
-  return std::max(number_for_cold_renewal(top, level, unix_ms, random),
+  return std::max(number_for_cold_renewal(top, unix_ms, random),
                   plausible ? next_open_number(clock_number_after(top, unix_ms)) : 0);
 }
 
-std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
-                                  Random& random) {
+std::uint64_t number_for_recovery(std::uint64_t top, std::uint64_t unix_ms, Random& random) {
   const std::uint64_t clock = QUORATE_BROKEN("D3_clock") ? kFirstClockNumber : clock_number(unix_ms);
-  const std::uint64_t next = number_for_cold_renewal(top, level, unix_ms, random);
+  const std::uint64_t next = number_for_cold_renewal(top, unix_ms, random);
   if (top < kFirstClockNumber || !is_behind(unix_ms, top, kUsualLead)) return std::max(clock, next);
   // A clock is wrong, or once was. The other side's numbers lead it too, so only a margin can pass them.
-  const std::uint64_t step = follows_clock(top, level) ? kStepWithoutClock : kBallotsPerColdStart;
+  const std::uint64_t step = follows_clock(top) ? kStepWithoutClock : kBallotsPerColdStart;
   return next + kColdRenewalsMissed * 2 * step;
 }
 

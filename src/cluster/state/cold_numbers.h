@@ -3,7 +3,6 @@
 
 #include <cstdint>
 
-#include "base/protocol.h"
 #include "base/random.h"
 
 namespace quorate::cluster {
@@ -17,22 +16,16 @@ constexpr std::uint64_t million_of(std::uint64_t number) { return number - numbe
 // nothing else in common. A million would be three hours of it, so one reboot would outrun a later recovery.
 inline constexpr std::uint64_t kFirstClockNumber = 176'722'560'000;  // The start of 2026.
 inline constexpr std::uint64_t kLeastColdStep = 100;
-// From level 4, a cluster that has never been recovered follows a slow clock instead. That begins here and
+// A cluster that has never been recovered follows a slow clock instead. That begins here and
 // never reaches kFirstClockNumber, so the first recovery passes these numbers however wrong the clocks were.
 inline constexpr std::uint64_t kFirstSlowNumber = 1000 * kBallotsPerColdStart;
 
-// Whether a roll with that number and level says where its last cold renewal began, in Roll::cold_from.
-constexpr bool follows_clock(std::uint64_t number, ProtocolLevel level) {
-  return level >= kThirdProtocolLevel &&
-         number >= (level >= kFourthProtocolLevel ? kFirstSlowNumber : kFirstClockNumber);
-}
+// Whether a roll with that number says where its last cold renewal began, in Roll::cold_from.
+constexpr bool follows_clock(std::uint64_t number) { return number >= kFirstSlowNumber; }
 
 // Each is above `top`, the highest number that is known.
-std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
-                                      Random& random);
-std::uint64_t number_for_unproved_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
-                                          Random& random);
-std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
-                                  Random& random);
+std::uint64_t number_for_cold_renewal(std::uint64_t top, std::uint64_t unix_ms, Random& random);
+std::uint64_t number_for_unproved_renewal(std::uint64_t top, std::uint64_t unix_ms, Random& random);
+std::uint64_t number_for_recovery(std::uint64_t top, std::uint64_t unix_ms, Random& random);
 
 }  // namespace quorate::cluster

@@ -16,10 +16,10 @@ inline constexpr std::string_view kWhyLeftOut =
 inline constexpr std::string_view kWhyTwin =
     "another process is using this node's id, so this one takes no part; stop it, and empty whichever folder "
     "is the copy";
-inline constexpr std::string_view kWhyFirstLevel =
-    "other nodes of this cluster run at protocol level 1, which this release does not speak, so this node "
-    "takes no part; "
-    "restart it once quorate status there gives level 2, and run release 0.2.1 on it until then";
+inline constexpr std::string_view kWhyOlderLevel =
+    "other nodes of this cluster run below protocol level 4, the lowest that this release speaks, so this "
+    "node "
+    "takes no part; run release 0.3.1 on it until quorate status gives level 4";
 
 class LocalMap : public Map {
  public:

@@ -315,9 +315,8 @@ const NodeEntry* unwritable_log_to_splice(const Map& map, const Record& record, 
   if (!own || !entry.alive() || entry.disk_failing || !record.find(entry.id) || map.live_copies(record) > 0)
     return nullptr;
   const NodeEntry* source = unwritable_latest_log(map, record);
-  const bool due = source && source->highest_level >= kFourthProtocolLevel &&
-                   source->idle_data->position.tenure == own->position.tenure &&
-                   !splice_of(*own, source->copy);
+  const bool due =
+      source && source->idle_data->position.tenure == own->position.tenure && !splice_of(*own, source->copy);
   return due ? source : nullptr;
 }
 

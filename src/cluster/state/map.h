@@ -104,8 +104,8 @@ class Map {
   std::size_t live_copies(const Record& record) const;
   // Some node has exposed a tenure of the shard, and no recovery has followed (F6).
   bool is_exposed(const Record& record) const;
-  // In force. A roll that release 0.2.0 stored says 1 until its next renewal, but no node speaks that.
-  ProtocolLevel level() const { return std::max(roll_.level, kSecondProtocolLevel); }
+  // In force. A roll that an older release stored keeps its lower level until the next renewal.
+  ProtocolLevel level() const { return std::max(roll_.level, kLowestProtocolLevel); }
   ProtocolLevel common_level() const;  // That, or a higher one that every node knows, failed ones too.
   bool holds(const Roll& roll) const;  // It has the records that the roll's floors stand for.
 

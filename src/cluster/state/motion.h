@@ -15,7 +15,7 @@ struct Motion {
   std::vector<Member> admitted;
   std::optional<std::vector<Sidelined>> sidelined;  // If that changes.
   std::optional<Record> whole;                      // In place of all the rest, if anything else changes.
-  std::vector<std::uint32_t> leaders;               // From level 4: those that follow the base's.
+  std::vector<std::uint32_t> leaders;               // Those that follow the base's.
 
   ShardId shard() const { return shard_of(whole ? whole->epoch : base); }
   Epoch epoch() const { return whole ? whole->epoch : make_epoch(ballot_number_of(base) + steps, shard()); }

@@ -104,11 +104,11 @@ struct NodeEntry {
     judged.liveness = verdict;
     return judged;
   }
-  std::string zone;  // Empty below level 3. Its rack's label begins with it at any level.
-  // From level 4. The node has found that this tenure lacks committed writes, so it came of older folders
+  std::string zone;  // Its rack's label begins with it.
+  // The node has found that this tenure lacks committed writes, so it came of older folders
   // (F6).
   Tenure exposed;
-  bool resealing = false;  // From level 4. As in IdleData, and no primary admits its copy meanwhile.
+  bool resealing = false;  // As in IdleData, and no primary admits its copy meanwhile.
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,

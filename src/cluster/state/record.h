@@ -94,9 +94,9 @@ struct Record {
   // While the primary is alone below min-copies: the copies that it dropped last, which may take over (S18).
   std::vector<Member> eligible;
   std::optional<Position> shown;  // With those: no reply has shown the stream beyond this.
-  // From level 3: at least the slots that it had whenever some left. Clients' maps may still give it those.
+  // At least the slots that it had whenever some left. Clients' maps may still give it those.
   SlotSet had;
-  // From level 3, while the primary is the only full copy. The logger syncs its writes, and is named by the
+  // While the primary is the only full copy. The logger syncs its writes, and is named by the
   // id of its tail (L1). That tail begins at the anchor, up to which two full copies last confirmed (L2).
   std::optional<Member> logger;
   std::optional<Offset> anchor;
@@ -122,8 +122,8 @@ struct Record {
   bool names(const NodeId& node) const {
     return find(node) || logged_by(node) || std::ranges::count(eligible, node, &Member::node) > 0;
   }
-  bool appointed = false;  // From level 3: an operator has asked for this tenure, so no rebalancing ends it.
-  // From level 4: hashes of the addresses from which it has been led, oldest first. Clients' maps may still
+  bool appointed = false;  // An operator has asked for this tenure, so no rebalancing ends it.
+  // Hashes of the addresses from which it has been led, oldest first. Clients' maps may still
   // name them, whichever node is there now. It is empty until the first tenure ends.
   std::vector<std::uint32_t> leaders;
 

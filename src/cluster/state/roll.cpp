@@ -30,8 +30,10 @@ const Record* Roll::pending_for(ShardId shard) const {
 Roll Roll::after(const Renewal& renewal) const {
   Roll next{renewal.next_roll(),   replicas, renewal.seated,  renewal.margin,
             renewal.ballot_number, floors,   renewal.pending, std::max(level, renewal.level)};
-  next.cold_from =
-      renewal.cold && follows_clock(next.ballot_number, next.level) ? next.ballot_number : cold_from;
+  // A renewal that a voter stored under an older release may have been chosen, and must give the same roll.
+  const std::uint64_t first_by_clock =
+      next.level < kFourthProtocolLevel ? kFirstClockNumber : kFirstSlowNumber;
+  next.cold_from = renewal.cold && next.ballot_number >= first_by_clock ? next.ballot_number : cold_from;
   next.recovered = recovered && next.cold_floor() == cold_floor();
   if (next.cold_floor() == cold_floor()) {
     next.remembers_from = remembers_from;

@@ -37,8 +37,8 @@ struct Renewal {
   std::vector<Record> pending;
   ProtocolLevel level = kFirstProtocolLevel;
   std::uint64_t skipped = 0;  // Numbers that the next roll passes over (R2).
-  bool cold = false;          // It may rest on older folders (R2). False below level 3.
-  bool sound = false;         // Most of its voters' folders show that they are not (F3). Likewise.
+  bool cold = false;          // It may rest on older folders (R2).
+  bool sound = false;         // Most of its voters' folders show that they are not (F3).
 
   std::uint64_t next_roll() const { return number + skipped; }
 

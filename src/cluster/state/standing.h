@@ -6,7 +6,7 @@
 namespace quorate::cluster {
 
 enum class Standing : std::uint8_t {
-  kUnsealed,  // Nothing shows either way, as below protocol level 3. Only S13, S14 and R1 to R5 judge it.
+  kUnsealed,  // Nothing shows either way, as in a folder of 0.2.1. Only S13, S14 and R1 to R5 judge it.
   kUnjudged,  // Too few nodes have said which of its beats they have. It counts for nothing yet.
   kDoubted,   // Its files are copies, or it is behind one of its own beats.
   kSound,     // Its seal matches, and no node that has answered has a later beat.

@@ -25,10 +25,8 @@ class Outbox {
       : map_(map), direct_(direct), relay_(relay), budget_(budget), coordinators_(map, timing, timers) {}
 
   Header header() const { return direct_.header(); }
+  // On a large roll, requests and news go by way of a coordinator. A small roll is quicker to ask directly.
   bool large_roll() const { return relay_.in_use(); }
-  // Whether requests to the roll, and news, go by way of a coordinator. A small roll is quicker to ask
-  // directly.
-  bool coordinated() const { return large_roll() && map_.level() >= kThirdProtocolLevel; }
   // Of this node's probes, lately. Petitions and rounds allow for it before they have measured their own.
   Duration round_trip() const { return std::min(round_trips_[0], round_trips_[1]); }
   void note_round_trip(Duration took) { round_trips_ = {round_trips_[1], took}; }

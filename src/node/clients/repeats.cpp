@@ -44,8 +44,6 @@ void Repeats::mend_reply(Connection& client, const commands::Prepared& request, 
   const std::string_view error = reply.substr(0, reply.find('\n') + 1);
   const resp::Reason reason = resp::reason_of(error);
   if (!resp::invites_repeat(reason) && !resp::is_kind_of(reason, resp::Reason::kAborted)) return;
-  // An earlier gateway would miss the lack of room, and let later requests overtake this one.
-  if (client.gateway && client.gateway_level < kFourthProtocolLevel && resp::found_no_room(error)) return;
   if (commands::is_once(*request.command)) {
     const keyspace::Item* const token = commands::used_token(executor_.parts(), *request.slot, request.args);
     const bool is_first_reply = token != nullptr && commands::is_once_token(*token) &&

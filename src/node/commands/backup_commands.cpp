@@ -284,9 +284,6 @@ void begin_migration(Call& call) {
   const bool replace = call.size() == 6 && call.is(5, "replace");
   if (call.size() != (replace ? 6 : 5) || call[4].empty() || call[4].size() > kLongestToken)
     return call.fail(kSyntaxError);
-  // A node of an earlier release would take the hold for a restore's.
-  if (families_of(call).cluster.service.router.routing().level < kThirdProtocolLevel)
-    return call.fail("ERR A migration needs protocol level 3; upgrade every node first");
   const keyspace::Holds& holds = call.db.holds();
   if (const SlotSet restoring = holds.withheld().restoring & owned_slots(call); !restoring.empty())
     return call.fail(fmt::format("ERR A restore of slots {:.100} has not ended", restoring.text()));

@@ -33,6 +33,8 @@ void hello(Call& call) {
   if (call.size() > level_at && !has_level) return call.fail(kSyntaxError);
   const auto level = has_level ? call.integer_between(level_at + 1, 0, highest_protocol_level()) : 0;
   if (!level) return;
+  if (has_level && *level < kLowestProtocolLevel)
+    return call.fail("ERR This node talks only to gateways of release 0.3.1 or later; upgrade the gateway");
   if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;

@@ -106,9 +106,6 @@ void report_to_tool(Call& call) {
 }
 
 void administer_standby(Call& call) {
-  // A node of an earlier release would serve a standby's slots.
-  if (families_of(call).cluster.service.router.routing().level < kThirdProtocolLevel)
-    return call.fail("ERR A standby needs protocol level 3; upgrade every node first");
   if (call.size() == 3 && call.is(2, "report")) return report_to_tool(call);
   if (call.size() == 4 && call.is(2, "step")) return take_standby_step(call);
   if (call.size() == 3 && call.is(2, "contact"))

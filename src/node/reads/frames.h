@@ -16,7 +16,7 @@ struct Request {
   std::string user;
   bool resp3 = false;
   std::uint64_t users = 0;  // The replica's digest of them. The primary takes its word only if they agree.
-  // From level 3, for a body that is one SCAN or KEYS: the slots of its commands::Listing.
+  // For a body that is one SCAN or KEYS: the slots of its commands::Listing.
   std::optional<SlotSet> listed;
   // With those, from a replica to its own primary: the slots that it covers, which must include the shard's.
   std::optional<SlotSet> covered;

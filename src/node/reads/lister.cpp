@@ -21,11 +21,10 @@ void end_listing(Connection& client, std::size_t request_size) {
 // Gateways and migrations know the map, and ask each shard for its own keys.
 bool Lister::applies_to(const Connection& client, const commands::Prepared& request) const {
   const bool only_listens = client.subscriptions && client.protocol == resp::Protocol::kResp2;
-  return settings_.scan_moved_slots && router_.routing().level >= kThirdProtocolLevel &&
-         request.fault == commands::Prepared::Fault::kNone && request.tag == nullptr &&
-         client.authenticated && !client.gateway && !client.is_of_migration() && !client.in_multi &&
-         !executor_.parts().db.is_passive() && !only_listens && executor_.permits(client, request) &&
-         executor_.host().stand_in_error(client).empty();
+  return settings_.scan_moved_slots && request.fault == commands::Prepared::Fault::kNone &&
+         request.tag == nullptr && client.authenticated && !client.gateway && !client.is_of_migration() &&
+         !client.in_multi && !executor_.parts().db.is_passive() && !only_listens &&
+         executor_.permits(client, request) && executor_.host().stand_in_error(client).empty();
 }
 
 LateAnswer Lister::list(Connection& client, const commands::Prepared& request, std::string_view bytes,

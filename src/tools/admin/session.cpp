@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/protocol.h"
 #include "os/clock.h"
 
 namespace quorate::tools {
@@ -27,11 +28,17 @@ std::vector<Address> live_nodes(const Json& status) {
   return nodes;
 }
 
+void require_spoken_level(const Json& status) {
+  if (!lasting_id_in(status).empty() && status.value("protocol_level", 0U) < kLowestProtocolLevel)
+    throw std::runtime_error("this tool cannot work with that node, since " + why_cluster_too_old());
+}
+
 Session::Session(const Address& address, client::Access access)
     : access_(std::move(access)),
       client_(std::in_place, address, access_, kTimeout),
       status_(administer(*client_, "STATUS")),
       nodes_(live_nodes(status_)) {
+  require_spoken_level(status_);
   if (nodes_.empty()) nodes_.push_back(address);
 }
 

@@ -8,6 +8,8 @@
 namespace quorate::tools {
 
 std::vector<Address> live_nodes(const Json& status);
+// Throws std::runtime_error if the cluster of this STATUS is below the lowest level. A Session checks that.
+void require_spoken_level(const Json& status);
 
 class Session {
  public:

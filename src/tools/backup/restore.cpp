@@ -101,9 +101,6 @@ Restore::Restore(BackupJob job, Selection selection, bool replace, const std::ve
 
 void Restore::check() const {
   const Json status = Session(job_.seed, job_.access).status();
-  if (contents_.pattern() && status.at("protocol_level") < kThirdProtocolLevel)
-    throw std::runtime_error(
-        "--match needs protocol level 3, so nothing was changed. Upgrade every node first");
   client::fan_out(targets_.size(), [&](std::size_t index) {
     const Target& target = targets_[index];
     check(target);
@@ -115,11 +112,6 @@ void Restore::check() const {
           "command again",
           target.primary->address().text()));
     }
-    if (!run.empty() || !contents_.pattern() || contents_.forced()) return;
-    throw std::runtime_error(target.primary->address().text() +
-                             " runs release 0.3.0, where a repeat under ONCE may report a write that --match "
-                             "has undone. Nothing was "
-                             "changed. Upgrade every node first, or give --force");
   });
   if (!status.at("reshard").is_null() && !waits_for_restores(status))
     throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");

@@ -233,10 +233,6 @@ void describe(const char* word, const Side& side, const Survey& survey) {
 // Returns whether an earlier migration has left data that this one is to replace.
 bool check_holds(const Job& job, const Survey& target) {
   if (!job.to.is_quorate()) return false;
-  if (job.to.token().empty())
-    throw std::runtime_error(
-        "the target cannot keep other clients out before protocol level 3. Upgrade every "
-        "node of it first. Nothing was changed");
   SlotSet held;
   for (const auto& [token, slots] : list_holds(job.to, kRequestTimeout)) held = held | slots;
   if (held.empty() || (target.keys == 0 && target.libraries.empty())) return false;

@@ -154,7 +154,6 @@ Side::Side(const Address& seed, client::Access access, Use use) : seed_(seed), a
 // A gateway shares its links among its clients, so it cannot join for one of them. Returns the nodes.
 std::vector<Address> Side::join_nodes() {
   const tools::Session session(seed_, access_);
-  if (session.status().at("protocol_level") < kThirdProtocolLevel) return {seed_};
   token_ = fmt::format("{:016x}", os::entropy());
   access_.greeting = {"QUORATE", "HOLD", "JOIN", token_};
   return session.nodes();

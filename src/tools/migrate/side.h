@@ -86,8 +86,7 @@ class Side {
   rdb::Dialect find_dialect() const;
   const Address& seed() const { return seed_; }
   const client::Access& access() const { return access_; }
-  // Every connection to a Quorate target joins the migration with this token. It is empty for any other side,
-  // and below the third protocol level.
+  // Every connection to a Quorate target joins the migration with this token. It is empty for any other side.
   const std::string& token() const { return token_; }
   // Every connection to a Redis or Valkey target has this name, by which a later migration finds it.
   const std::string& connection_name() const { return connection_name_; }

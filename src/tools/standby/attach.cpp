@@ -125,10 +125,6 @@ void attach(Region& standby, Region& source, const std::filesystem::path& wanted
         "{0} was promoted after {1}, so nothing was changed. To give up the data of {0}, unpair it, empty it "
         "and run this again. To give up the data of {1} instead, swap the two addresses",
         name, source_name));
-  // A node of 0.3.0 would stay a source, and the true source would stop on seeing that.
-  if (is_on_its_own && !turns && !own.functions.where(std::logical_not()).empty())
-    throw std::runtime_error(fmt::format(
-        "{} was a source of its own. Upgrade its nodes before it joins again. Nothing was changed", name));
   if (turns && is_on_its_own)
     confirm(fmt::format(
         "{} is a source of its own. This stops it, saves its data in {}, and then replaces that data.", name,

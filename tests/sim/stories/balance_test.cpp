@@ -62,9 +62,9 @@ STORY(Balance, AnOperatorsHandOverIsNotUndone) {
 }
 
 // Those hand-overs move the seats, and so the rebalancer too.
-STORY(Balance, OperatorsHandOversAreNotUndoneDuringAnUpgrade) {
+STORY(Balance, OperatorsHandOversAreNotUndoneByTheNextRebalancer) {
   for (const unsigned rack : {0, 1, 2}) {
-    Story story({.shards = 6, .racks = 3, .level = kSecondProtocolLevel});
+    Story story({.shards = 6, .racks = 3});
     for (const unsigned asked : {(rack + 1) % 3, rack}) {
       for (const NodeNumber node : story.rack(asked)) ask(story, node, "FAILOVER");
       story.run_for(1s);

@@ -125,18 +125,14 @@ STORY(Logger, IsNotInSyncNotReadyAndServesNothing) {
   story.finish();
 }
 
-STORY(Logger, WritesAreRefusedWithTheSettingOffOrBelowTheThirdLevel) {
-  for (const Plan& plan :
-       {Plan{.shards = 5, .spares = 1, .replication = {.log_first = false, .frame_bytes = 2048}},
-        Plan{.shards = 5, .spares = 1, .level = kSecondProtocolLevel}}) {
-    Bereft story(plan);
-    story.lose_two();
-    story.run_for(5s);
+STORY(Logger, WritesAreRefusedWithTheSettingOff) {
+  Bereft story(Plan{.shards = 5, .spares = 1, .replication = {.log_first = false, .frame_bytes = 2048}});
+  story.lose_two();
+  story.run_for(5s);
 
-    EXPECT_EQ(story.write(story.last, 0), Outcome::kRefused);
-    EXPECT_FALSE(story.record(0).eligible.empty());
-    story.finish();
-  }
+  EXPECT_EQ(story.write(story.last, 0), Outcome::kRefused);
+  EXPECT_FALSE(story.record(0).eligible.empty());
+  story.finish();
 }
 
 STORY(Logger, APrimaryThatRestartsWithItsDiskResumes) {

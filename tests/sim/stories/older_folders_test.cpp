@@ -397,7 +397,7 @@ FOLDER_STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
 }
 
 FOLDER_STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
-  Story story({.level = kSecondProtocolLevel});
+  Story story({.level = kLowestProtocolLevel});
   story.run_for(7s);
   const Nodes older = voters(story), stale{story.candidate(0)};
   copy_folders(story);
@@ -410,7 +410,7 @@ FOLDER_STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDo
 }
 
 FOLDER_STORY(OlderFolders, DuringAnUpgradeAShardThatLivedThroughAColdRenewalStillFailsOver) {
-  Story story({.level = kSecondProtocolLevel});
+  Story story({.level = kLowestProtocolLevel});
   const Tenure tenure = story.record(0).tenure;
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
   story.run_for(2s);

@@ -39,16 +39,21 @@ void cut_stream(Story& story, NodeNumber primary, NodeNumber replica) {
   story.run_for(1s);
 }
 
+enum class Barred { kTellers, kRelays };
+
 // The first voter of each host is its teller, and the one with the lowest id is its relay. A firewall drops
 // or refuses whatever they and the replicas send to a primary. Most voters can still reach that primary.
-void bar_a_primary_to_one_voter_of_each_host(ProtocolLevel level, bool refusing) {
+void bar_a_primary_to_one_voter_of_each_host(Barred voters, bool refusing) {
   Plan plan{.shards = 48, .racks = 4, .nodes_per_host = 12, .keys_per_shard = 1, .command_gap = 50ms};
-  plan.level = level;
   Story story(plan);
   story.run_for(2s);
   const NodeNumber victim = story.primary(0);
   std::vector<Seat> seats = story.process(victim)->agent().map().roll().seats;
-  if (level < kThirdProtocolLevel) std::ranges::sort(seats, {}, &Seat::node);
+  if (voters == Barred::kRelays) {
+    std::ranges::sort(seats, {}, &Seat::node);
+    // Checks go by way of the relays once no coordinator answers.
+    story.drop<cluster::Petition>([](NodeNumber, NodeNumber, const auto&) { return true; });
+  }
   std::set<unsigned> hosts;
   Nodes barred{story.copies(0)[1], story.copies(0)[2]};
   for (const Seat& seat : seats) {
@@ -80,11 +85,11 @@ void bar_a_primary_to_one_voter_of_each_host(ProtocolLevel level, bool refusing)
 }  // namespace
 
 void a_primary_is_cut_from_its_shard_and_the_tellers() {
-  bar_a_primary_to_one_voter_of_each_host(kThirdProtocolLevel, false);
+  bar_a_primary_to_one_voter_of_each_host(Barred::kTellers, false);
 }
 
 void a_primary_refuses_its_shard_and_the_relays() {
-  bar_a_primary_to_one_voter_of_each_host(kSecondProtocolLevel, true);
+  bar_a_primary_to_one_voter_of_each_host(Barred::kRelays, true);
 }
 
 void only_the_coordinator_knows_the_base_of_an_eviction() {
@@ -190,11 +195,11 @@ STORY(Rounds, ThatGetNowhereLeaveTheVotersToBeAskedDirectly) {
 }
 
 STORY(Rounds, FailNoNodeWhosePortRefusesOnlyTheTellers) {
-  bar_a_primary_to_one_voter_of_each_host(kThirdProtocolLevel, true);
+  bar_a_primary_to_one_voter_of_each_host(Barred::kTellers, true);
 }
 
 STORY(Relays, FailNoNodeThatIsSilentOnlyToThem) {
-  bar_a_primary_to_one_voter_of_each_host(kSecondProtocolLevel, false);
+  bar_a_primary_to_one_voter_of_each_host(Barred::kRelays, false);
 }
 
 // A dying process is silent before its port closes.

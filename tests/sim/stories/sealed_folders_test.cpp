@@ -609,26 +609,6 @@ STORY(SealedFolders, ALogThatIsPutBackByItselfIsDoubted) {
   story.heal();
 }
 
-STORY(SealedFolders, NothingIsSealedOrSentBelowTheThirdLevel) {
-  Story story(impatient({.level = kSecondProtocolLevel}));
-  unsigned beats = 0;
-  story.drop<cluster::Beat>([&](NodeNumber, NodeNumber, const auto&) { return ++beats == 0; });
-  const NodeNumber lost = story.candidate(0);
-  power_off(story, story.all());
-  for (const NodeNumber node : story.all_but({lost})) story.install(node, kThirdProtocolLevel);
-  power_on(story, story.all_but({lost}));
-  EXPECT_GE(story.outage(story.record(0).slots), 20);
-  EXPECT_EQ(beats, 0);
-  for (const NodeNumber node : story.all()) EXPECT_FALSE(story.machine(node).folder.seal.state);
-
-  story.install(lost, kThirdProtocolLevel);
-  story.heal();
-  story.run_for(3s);
-  power_off(story, story.all());
-  power_on(story, story.all_but({lost}));
-  EXPECT_LT(story.outage(), 5);
-}
-
 STORY(SealedFolders, ALargeClusterSendsOneBeatASecondForEachNodeAndNoneWhileIdle) {
   Story story({.shards = 30, .racks = 7});
   unsigned beats = 0;

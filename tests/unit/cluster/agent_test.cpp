@@ -69,7 +69,7 @@ class AgentTest : public testing::Test {
                                   {"incarnation", 0},
                                   {"version", 2},
                                   {"first_run", false},
-                                  {"protocol_level", 2}});
+                                  {"protocol_level", kLowestProtocolLevel}});
     }
     return request;
   }

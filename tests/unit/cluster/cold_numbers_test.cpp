@@ -17,8 +17,7 @@ TEST(ColdNumbers, ARecoveryPassesWhatTheLastReleaseIssuedOnAnotherSide) {
     const std::uint64_t now_ms = kMillisAt2026 + years * kMillisPerYear;
     const std::uint64_t issued =
         170 * 1'000'000'000ULL + (now_ms - kMillisAt2026) / 10 + 5000 * kBallotsPerColdStart;
-    for (const ProtocolLevel level : {kSecondProtocolLevel, kThirdProtocolLevel})
-      EXPECT_GT(number_for_recovery(1, level, now_ms, random), issued);
+    EXPECT_GT(number_for_recovery(1, now_ms, random), issued);
   }
 }
 
@@ -29,12 +28,10 @@ TEST(ColdNumbers, NumbersRiseWhateverTheClockSays) {
     const std::uint64_t unix_ms =
         random.chance(0.5) ? random() >> random.below(64) : top * 10 - random.below(2'000'000);
     for (const auto number_for : {number_for_cold_renewal, number_for_recovery}) {
-      const std::uint64_t number = number_for(top, kThirdProtocolLevel, unix_ms, random);
+      const std::uint64_t number = number_for(top, unix_ms, random);
       ASSERT_GT(number, top);
-      ASSERT_TRUE(follows_clock(number, kThirdProtocolLevel) || million_of(number) > top);
+      ASSERT_TRUE(follows_clock(number) || million_of(number) > top);
       ASSERT_LT(make_epoch(number, ShardId(kMaxShards - 1)).value, 1ULL << 53);
-      // A node of level 2 knows a cold renewal only by its million.
-      ASSERT_GT(million_of(number_for(top, kSecondProtocolLevel, unix_ms, random)), top);
     }
   }
 }
@@ -43,13 +40,10 @@ TEST(ColdNumbers, ARecoveryPassesRebootsThatItMissedAfterAClockWasAhead) {
   Random random(4);
   const std::uint64_t now_ms = kMillisAt2026 + kMillisPerYear;
   for (const std::uint64_t ahead_ms : {60'000, 3'600'000, 86'400'000}) {
-    for (const ProtocolLevel level : {kSecondProtocolLevel, kThirdProtocolLevel}) {
-      const std::uint64_t seen = number_for_recovery(1, level, now_ms + ahead_ms, random);
-      std::uint64_t issued = seen;
-      for (int reboot = 0; reboot < 900; ++reboot)
-        issued = number_for_cold_renewal(issued, level, now_ms, random);
-      EXPECT_GT(number_for_recovery(seen, level, now_ms, random), issued) << ahead_ms;
-    }
+    const std::uint64_t seen = number_for_recovery(1, now_ms + ahead_ms, random);
+    std::uint64_t issued = seen;
+    for (int reboot = 0; reboot < 900; ++reboot) issued = number_for_cold_renewal(issued, now_ms, random);
+    EXPECT_GT(number_for_recovery(seen, now_ms, random), issued) << ahead_ms;
   }
 }
 
@@ -59,17 +53,16 @@ TEST(ColdNumbers, TheFirstRecoveryPassesRestartsThatItMissedWhateverTheirClocksS
     std::uint64_t issued = 1;
     for (int reboot = 0; reboot < 900; ++reboot) {
       const auto number_for = reboot % 2 == 0 ? number_for_unproved_renewal : number_for_cold_renewal;
-      issued = number_for(issued, kFourthProtocolLevel, kMillisAt2026 + years * kMillisPerYear, random);
+      issued = number_for(issued, kMillisAt2026 + years * kMillisPerYear, random);
     }
-    EXPECT_GT(number_for_recovery(1, kFourthProtocolLevel, kMillisAt2026, random), issued) << years;
+    EXPECT_GT(number_for_recovery(1, kMillisAt2026, random), issued) << years;
   }
 }
 
 TEST(ColdNumbers, AClusterThatWasNeverRecoveredKeepsShortEpochs) {
   Random random(3);
-  EXPECT_EQ(
-      million_of(number_for_cold_renewal(40, kThirdProtocolLevel, kMillisAt2026 + kMillisPerYear, random)),
-      kBallotsPerColdStart);
+  EXPECT_EQ(million_of(number_for_cold_renewal(40, kMillisAt2026 + kMillisPerYear, random)),
+            kBallotsPerColdStart);
 }
 
 }  // namespace

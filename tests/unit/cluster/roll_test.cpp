@@ -79,15 +79,10 @@ TEST(Seating, OutweighsARackThatHoldsMostPrimaries) {
   EXPECT_EQ(std::ranges::count_if(seats, [](unsigned number) { return number % 3 == 0; }), 2);
 }
 
-// Nodes of an earlier release would want the earlier seats back.
-TEST(Seating, OutweighsAHostAmongTwoRacksOnceEveryNodeWould) {
+TEST(Seating, OutweighsAHostAmongTwoRacks) {
   Fleet fleet(12, 3, {{0, 1, 2}, {3, 4, 5}, {7, 6, 8}, {11, 9, 10}});
   for (unsigned number = 0; number < 12; ++number)
     fleet.edit(number, [&](NodeEntry& entry) { entry.rack = number % 3 == 2 ? "r2" : "r1"; });
-  for (unsigned number = 0; number < 12; ++number) {
-    EXPECT_THAT(wanted(fleet), ElementsAre(0, 3, 7, 11));
-    fleet.edit(number, [](NodeEntry& entry) { entry.highest_level = kFourthProtocolLevel; });
-  }
   const std::vector<unsigned> seats = wanted(fleet);
   EXPECT_EQ(seats.size(), 5);
   EXPECT_EQ(std::ranges::count_if(seats, [](unsigned number) { return number % 3 == 0; }), 2);

@@ -69,7 +69,7 @@ class Consumer {
   Consumer(CommandTest& test, std::vector<std::string> command)
       : link(test.client()), command_(std::move(command)) {
     link.gateway = true;
-    link.gateway_level = kThirdProtocolLevel;
+    link.gateway_level = kLowestProtocolLevel;
     EXPECT_EQ(send(), "");
   }
 
