@@ -305,6 +305,7 @@ void Stream::end_write(std::size_t offered, ssize_t result) {
   } else if (sent_ < released_) {
     queue_output();
   }
+  on_written();
 }
 
 void Stream::discard_sent(std::size_t bytes) {

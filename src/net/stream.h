@@ -75,6 +75,8 @@ class Stream : Watcher {
   virtual void on_hidden_input() {}
   // A look at what on_input is about to get, while other streams go first.
   virtual void on_preview(std::string_view /*bytes*/) {}
+  // The socket has taken some output, so the owner may release more.
+  virtual void on_written() {}
   // The peer will send no more, but may still read.
   virtual void on_end_of_input() { fail(); }
   // The peer has reset the connection, which may be reported more than once. If this returns true, the stream

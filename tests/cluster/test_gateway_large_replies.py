@@ -1,6 +1,7 @@
 """Large replies and large requests stay within a gateway's memory, and do not harm its other clients."""
 
 import contextlib
+import os
 import time
 
 import pytest
@@ -147,3 +148,26 @@ def test_a_client_that_reads_does_not_wait_for_the_gateways_tending(cluster):
             return silences < 4
 
         wait_until(is_fluent, "a pipeline with few silences", 30)
+
+
+@pytest.mark.parametrize("options", [{"io": "epoll"}, {"io": "auto"}, {"io_threads": 2}], ids=str)
+def test_large_gathered_replies_keep_their_bytes_and_places_up_to_the_close(make_cluster, options):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway = cluster.add_gateway(**options)
+    sizes = [0, 10, 30, 70_000, 600_000] * 4
+    values = {f"key{n}": os.urandom(size // 2).hex() for n, size in enumerate(sizes)}
+    assert all(cluster.call("SET", key, value) == "OK" for key, value in values.items())
+    requests, replies = [], []
+    for turn in range(6):
+        keys = [*list(values)[turn:], "absent"]
+        requests += [("MGET", *keys), ("ECHO", f"after {turn}"), ("GET", "key3"), ("MGET", "key1", "key2")]
+        replies += [
+            [*map(values.get, keys)],
+            f"after {turn}",
+            values["key3"],
+            [values["key1"], values["key2"]],
+        ]
+    with gateway.connect() as client:
+        client.send(*requests, requests[0], ("QUIT",))
+        wrong = [n for n, reply in enumerate([*replies, replies[0], "OK"]) if client.read() != reply]
+    assert not wrong

@@ -30,7 +30,7 @@ def test_a_request_is_served_if_it_fits_and_else_closes_its_client(gateway, way)
 
     def ask(megabytes):
         requests = {
-            "MGET": [("MGET", *range(megabytes))],
+            "MGET": [("MGET", *(n % 100 for n in range(megabytes)))],
             "LPOP": [("LPOP", "list", megabytes)],
             "SET": [("SET", "key", MEGABYTE * megabytes)],
             "MULTI": [("MULTI",), *[("SET", "key", MEGABYTE)] * megabytes, ("EXEC",)],
@@ -38,10 +38,29 @@ def test_a_request_is_served_if_it_fits_and_else_closes_its_client(gateway, way)
         with gateway.connect() as client:
             return client.pipeline(requests)[-1]
 
-    assert ask(20)
+    fits, too_large = (80, 160) if way == "MGET" else (20, 80)  # A gathered reply is held only once.
+    assert ask(fits)
     with pytest.raises(ConnectionError):
-        ask(80)
+        ask(too_large)
     assert gateway.call("LLEN", "list") == (80 if way == "LPOP" else 100)
+
+
+@pytest.mark.parametrize("way", ["MGET", "a transaction that publishes"])
+def test_a_gathered_reply_may_be_as_large_as_any_other(make_cluster, way):
+    cluster = make_cluster(shards=2, replicas=0, maxmemory="1gb", client_memory="1gb")
+    gateway = cluster.add_gateway(memory=MEMORY)
+    value = MEGABYTE * 38
+    assert cluster.call("SET", "key", value) == "OK"
+    requests, reply = {
+        "MGET": ([("MGET", "key", "other")], [value, None]),
+        "a transaction that publishes": (
+            [("MULTI",), ("GET", "key"), ("PUBLISH", "channel", "message"), ("EXEC",)],
+            [value, 0],
+        ),
+    }[way]
+    with gateway.connect() as client:
+        is_right = client.pipeline(requests)[-1] == reply  # A failure must not print the value.
+    assert is_right and gateway.peak() <= MEMORY << 20
 
 
 @pytest.mark.parametrize("way", ["SUBSCRIBE", "XREAD"])

@@ -53,15 +53,15 @@ void TransactionAudience::ask(const Call& call, std::vector<Command*>& requests)
   }
 }
 
-void TransactionAudience::write(std::span<const std::string> parts, resp::Writer& reply) const {
+void TransactionAudience::write(std::span<const std::string> parts, Joiner& reply) const {
   const std::string_view of_exec = parts.front();
   if (part_of_element_.empty() || !of_exec.starts_with('*') || of_exec.starts_with("*-"))
-    return reply.raw(of_exec);
+    return reply.quote(of_exec);
   const std::vector<std::string_view> elements = elements_of(of_exec);
   reply.array(elements.size());
   for (std::size_t i = 0; i < elements.size(); ++i) {
     const auto part = part_of_element_.find(i);
-    part == part_of_element_.end() ? reply.raw(elements[i])
+    part == part_of_element_.end() ? reply.quote(elements[i])
                                    : write_audience(elements[i], parts[part->second], reply);
   }
 }

@@ -21,7 +21,7 @@ class TransactionAudience {
   // Appends a question for each channel to `requests`, whose first is the EXEC.
   void ask(const Call& call, std::vector<Command*>& requests);
   // Writes the reply to EXEC, from the answers to those requests.
-  void write(std::span<const std::string> parts, resp::Writer& reply) const;
+  void write(std::span<const std::string> parts, Joiner& reply) const;
 
  private:
   std::map<std::string_view, std::vector<std::size_t>> channels_;  // With their elements of EXEC's reply.

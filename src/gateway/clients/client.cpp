@@ -11,9 +11,9 @@ std::string Client::sender() const {
 }
 
 std::size_t Client::memory() const {
-  return request_bytes() + replies.bytes() + gathered_bytes + keys_to_track.size() +
-         (watches ? watches->versions.size() : 0) + (transaction ? transaction->commands.size() : 0) +
-         (subscriber ? subscriber->bytes() : 0) +
+  return request_bytes() + replies.bytes() + gathered_bytes + (fan_out ? fan_out->bytes : 0) +
+         keys_to_track.size() + (watches ? watches->versions.size() : 0) +
+         (transaction ? transaction->commands.size() : 0) + (subscriber ? subscriber->bytes() : 0) +
          (socket != nullptr ? socket->unsent_bytes() + socket->backlog_bytes() + socket->hidden_bytes() : 0);
 }
 
@@ -56,21 +56,7 @@ void Client::on_broken(std::string_view /*why*/) {
 }
 
 void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) {
-  if (part == 0) {
-    replies.fill(ticket, reply);
-  } else {
-    const auto found = gathers.find(ticket);
-    Gather& gather = found->second;
-    gathered_bytes += gather.parts[part - 1].assign(socket != nullptr ? reply : "").size();
-    if (--gather.missing == 0) {
-      resp::Buffer whole;
-      resp::Writer writer(whole, protocol);
-      if (socket != nullptr) gather.combine(gather.parts, writer);
-      for (const std::string& each : gather.parts) gathered_bytes -= each.size();
-      gathers.erase(found);
-      replies.fill(ticket, whole.view());
-    }
-  }
+  part == 0 ? replies.fill(ticket, reply) : gather(ticket, part, reply);
   extend_unawareness();
   // Its library then connects again, with the password that it has by now.
   closing |= denied;

@@ -24,8 +24,9 @@ namespace quorate::gateway {
 class Broadcast;
 class Clients;
 
-// Writes one reply from those to a command's parts, which are in the order of the parts.
-using Combine = std::function<void(std::span<const std::string> parts, resp::Writer& reply)>;
+// Writes one reply from those to a command's parts, which are in the order of the parts. What may be
+// large is quoted from them.
+using Combine = std::function<void(std::span<const std::string> parts, Joiner& reply)>;
 
 // Where a client connected from, and the address at which it knows the gateway.
 struct Endpoints {
@@ -97,6 +98,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   struct FanOut {
     SlotSet left = SlotSet::all();  // No part has answered for them yet.
     std::vector<std::string> parts;
+    std::size_t bytes = 0;                     // Of `parts`.
     std::vector<ShardIndex> shards;            // Beside `parts`.
     bool confirmed = false;                    // The second pass of Cover::kShardsAndHeirs is over.
     std::uint64_t outdated_map = 0;            // The version of the map that this pass has found to be old.
@@ -152,6 +154,9 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void extend_unawareness();
   bool is_writer(std::uint64_t number) const { return number != 0 && number == writer; }
   void on_invalidation(std::string_view push);
+  // Both are in gathering.cpp. Each closes the client rather than take more memory than it may have.
+  void gather(Ticket ticket, std::uint32_t part, std::string_view reply);
+  void join(Ticket ticket, std::vector<std::string> parts, const Combine& combine);
 
   std::size_t on_input(std::string_view bytes) override;
   void on_preview() const override { prefetch_bytes(this, sizeof *this); }

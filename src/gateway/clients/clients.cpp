@@ -18,11 +18,9 @@ constexpr Duration kCheckSubscribersEvery = 20ms;
 // For the last of a crowd, once it has dialled.
 constexpr Duration kTimeToSubscribe = 50ms;
 
-// A request that is still arriving, a transaction and the parts of a gathered reply are each copied twice
-// before they are freed.
+// A request that is still arriving and a transaction are each copied twice before they are freed.
 std::size_t copies_to_come(const Client& client, std::size_t unfinished) {
-  return 2 * (unfinished + client.gathered_bytes +
-              (client.transaction ? client.transaction->commands.size() : 0));
+  return 2 * (unfinished + (client.transaction ? client.transaction->commands.size() : 0));
 }
 
 }  // namespace
@@ -205,8 +203,8 @@ void Clients::close(Client& client) {
   look_again(client);
 }
 
-void Clients::count(Client& client, std::size_t unread, std::size_t unfinished) {
-  const std::size_t bytes = client.memory() + unread;
+void Clients::count(Client& client, std::size_t extra, std::size_t unfinished) {
+  const std::size_t bytes = client.memory() + extra;
   memory_ += bytes - std::exchange(client.counted_bytes, bytes);
   // A turn can bring many large replies, so this one must not wait for its end to be dropped.
   if (client.closed) return;

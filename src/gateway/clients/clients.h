@@ -41,11 +41,20 @@ class Clients {
   // For a client's callbacks and handlers.
   std::size_t read(Client& client, std::string_view input);
   bool has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const;
+  // Counts bytes that the client is about to hold. False if it has been closed, for them or before.
+  bool reserve(Client& client, std::size_t bytes) {
+    count(client, bytes);
+    return client.replies.is_attached();
+  }
+  // How much more than its counted bytes the client may hold.
+  std::size_t room_for(const Client& client) const {
+    return room_.allowance() - std::min(room_.allowance(), client.counted_bytes);
+  }
   bool has_room_for_records() const { return parts_.forwarder.record_bytes() < options_.memory / 4; }
   void go_on(Client& client);  // Its wait is over.
   void look_again(Client& client);
-  // `unfinished` is how much has come of a request that is not yet whole.
-  void count(Client& client, std::size_t unread = 0, std::size_t unfinished = 0);
+  // `extra` is about to be added. `unfinished` is how much has come of a request that is not yet whole.
+  void count(Client& client, std::size_t extra = 0, std::size_t unfinished = 0);
   // For one whose login was accepted. If it is on trial and cannot be admitted, it is closed after its next
   // reply.
   bool claim_share(Client& client, const Login& login);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/testing.h"
-#include "gateway/clients/call.h"
+#include "gateway/clients/clients.h"
 
 namespace quorate::gateway {
 namespace {
@@ -86,7 +86,7 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
     if (!call.await_map(covered)) return;
     if (confirms && covered) return confirm_owners(call, fan_out);
     if (!covered) fan_out.parts.push_back(fmt::format("-{}\r\n", kNoOwner));
-    combine(fan_out.parts, call.reply);
+    client.join(client.replies.reserve(), std::move(fan_out.parts), combine);
     return client.fan_out.reset();
   }
 
@@ -99,7 +99,7 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
     request.expectation = {"SLOTS", target.slots.text()};
     if (request.kind == Command::Kind::kRead) request.kind = Command::Kind::kScriptedRead;
   }
-  call.ask_first(requests, [&fan_out, &map, cover,
+  call.ask_first(requests, [&client, &fan_out, &map, cover,
                             targets = std::move(targets)](std::span<const std::string> parts) {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       // What a shard did for itself no longer matters once it is gone.
@@ -109,7 +109,8 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
         continue;
       }
       fan_out.left = fan_out.left - targets[i].slots;
-      fan_out.parts.push_back(parts[i]);
+      if (!client.clients.reserve(client, parts[i].size())) return;
+      fan_out.bytes += fan_out.parts.emplace_back(parts[i]).size();
       fan_out.shards.push_back(targets[i].shard);
     }
   });

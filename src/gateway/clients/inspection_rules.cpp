@@ -83,7 +83,7 @@ void hotkeys(Call& call) {
   const Combine busiest = merged(count_at(call, 2, 10), [](const resp::Reply& row) {
     return std::pair(-row.elements.at(0).integer - row.elements.at(1).integer, std::int64_t{0});
   });
-  send_to_shards(call, [busiest](PartReplies parts, resp::Writer& reply) {
+  send_to_shards(call, [busiest](PartReplies parts, Joiner& reply) {
     if (write_first_error(parts, false, reply)) return;
     std::array<std::int64_t, 2> rates{};
     std::vector<std::string> slots, keys;

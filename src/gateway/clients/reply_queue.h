@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "gateway/core/host.h"
@@ -22,16 +22,17 @@ class ReplyQueue {
   // Keeps a place, which must be filled once.
   Ticket reserve() { return end_++; }
   void fill(Ticket ticket, std::string_view reply) {
-    if (ticket != first_) {
-      if (ticket - first_ >= places_.size()) places_.resize(ticket - first_ + 1);
-      bytes_ += places_[ticket - first_].emplace(socket_ != nullptr ? reply : "").size();
-      return;
-    }
-    pass(reply);
-    while (!places_.empty() && places_.front()) {
-      bytes_ -= places_.front()->size();
-      pass(*places_.front());
-    }
+    if (ticket != first_)
+      return keep(ticket, {.filled = true, .text = std::string(socket_ != nullptr ? reply : "")});
+    write(reply);
+    move_on();
+  }
+  void fill(Ticket ticket, JoinedReply reply) {
+    if (socket_ == nullptr) return fill(ticket, "");
+    if (ticket != first_)
+      return keep(ticket, {.filled = true, .joined = std::make_unique<JoinedReply>(std::move(reply))});
+    write(std::move(reply));
+    move_on();
   }
   void append(std::string_view reply) { fill(reserve(), reply); }
   // It leaves behind all replies but the last, which may be long in coming.
@@ -47,11 +48,10 @@ class ReplyQueue {
     socket_ = nullptr;
     bytes_ = 0;
     overtaking_.clear();
-    for (std::optional<std::string>& place : places_) {
-      if (place) place.emplace();
-    }
+    for (Place& place : places_) place = {.filled = place.filled};
   }
 
+  bool is_attached() const { return socket_ != nullptr; }
   bool has_left(Ticket ticket) const { return ticket < first_; }
   bool is_next(Ticket ticket) const { return ticket == first_; }
   std::size_t size() const { return end_ - first_; }
@@ -59,19 +59,41 @@ class ReplyQueue {
   std::size_t bytes() const { return bytes_ + overtaking_.size(); }
 
  private:
+  struct Place {
+    std::size_t bytes() const { return joined ? joined->memory() : text.size(); }
+
+    bool filled = false;
+    std::string text;
+    std::unique_ptr<JoinedReply> joined;  // In place of the text.
+  };
+
+  void keep(Ticket ticket, Place place) {
+    if (ticket - first_ >= places_.size()) places_.resize(ticket - first_ + 1);
+    bytes_ += place.bytes();
+    places_[ticket - first_] = std::move(place);
+  }
+  void write(JoinedReply reply) {
+    if (reply.size() > 0) socket_->send_joined(std::move(reply));
+  }
   void write(std::string_view bytes) {
     if (socket_ == nullptr || bytes.empty()) return;
     socket_->output().append(bytes);
     socket_->flush();
   }
-  void pass(std::string_view reply) {
-    write(reply);
-    if (!places_.empty()) places_.pop_front();
-    if (++first_ == overtaken_) write(std::exchange(overtaking_, {}));
+  // The first reply has been written. Those that waited for it follow.
+  void move_on() {
+    for (;;) {
+      if (!places_.empty()) places_.pop_front();
+      if (++first_ == overtaken_) write(std::exchange(overtaking_, {}));
+      if (places_.empty() || !places_.front().filled) return;
+      Place& next = places_.front();
+      bytes_ -= next.bytes();
+      next.joined ? write(std::move(*next.joined)) : write(next.text);
+    }
   }
 
   Socket* socket_;
-  std::deque<std::optional<std::string>> places_;  // From the first, up to the last that was filled early.
+  std::deque<Place> places_;  // From the first, up to the last that was filled early.
   Ticket first_ = 0;
   Ticket end_ = 0;
   std::size_t bytes_ = 0;

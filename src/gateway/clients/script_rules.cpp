@@ -170,10 +170,10 @@ void run_script(Call& call) {
   call.send_all(std::array{&request}, [&cache = call.parts.scripts, login = call.client.login,
                                        sha = std::string(script.use->sha), shard = call.shard(),
                                        by_hash = script.by_hash,
-                                       copy = std::move(copy)](PartReplies parts, resp::Writer& reply) {
+                                       copy = std::move(copy)](PartReplies parts, Joiner& reply) {
     const bool failed = parts.front().starts_with('-');
     const bool eval_denied = failed && resp::eval_denied(parts.front());
-    eval_denied&& by_hash ? reply.error(text_of(resp::Reason::kNoScript)) : reply.raw(parts.front());
+    eval_denied&& by_hash ? reply.error(text_of(resp::Reason::kNoScript)) : reply.quote(parts.front());
     ScriptCache::Use* const use = cache.find(login->user, sha);
     if (use == nullptr) return;
     if (is_error_of_kind(parts.front(), resp::Reason::kNoScript)) use->stored_at.clear();

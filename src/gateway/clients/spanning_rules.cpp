@@ -1,5 +1,5 @@
 // Commands that span slots or shards. Each part is atomic, but the whole is not.
-#include <set>
+#include <algorithm>
 
 #include "commands/scan.h"
 #include "gateway/clients/clients.h"
@@ -29,7 +29,7 @@ void mget(Call& call) {
   if (!call.await_records(call.size())) return;
   std::vector<std::uint32_t> part_of_key;
   const std::vector<Command*> requests = split_by_slot(call, part_of_key);
-  call.send_all(requests, [part_of_key = std::move(part_of_key)](PartReplies parts, resp::Writer& reply) {
+  call.send_all(requests, [part_of_key = std::move(part_of_key)](PartReplies parts, Joiner& reply) {
     if (write_first_error(parts, false, reply)) return;
     std::vector<std::string_view> rests(parts.begin(), parts.end());
     for (std::string_view& rest : rests) rest.remove_prefix(rest.find('\n') + 1);
@@ -37,7 +37,7 @@ void mget(Call& call) {
     for (const std::uint32_t part : part_of_key) {
       const std::string_view before = rests[part];
       resp::skip_reply(rests[part]);
-      reply.raw(before.substr(0, before.size() - rests[part].size()));
+      reply.quote(before.substr(0, before.size() - rests[part].size()));
     }
   });
 }
@@ -68,19 +68,21 @@ void write_flushed(PartReplies parts, resp::Writer& reply) {
 
 void flush(Call& call) { send_to_shards(call, write_flushed, Cover::kSlots); }
 
-std::set<std::string_view> union_of(PartReplies parts) {
-  std::set<std::string_view> all;
+std::vector<std::string_view> union_of(PartReplies parts) {
+  std::vector<std::string_view> all;
   for (const std::string& part : parts) {
-    for (const std::string_view element : elements_of(part)) all.insert(element);
+    for (const std::string_view element : elements_of(part)) all.push_back(element);
   }
+  std::ranges::sort(all);
+  all.erase(std::ranges::unique(all).begin(), all.end());
   return all;
 }
 
-void write_union(PartReplies parts, resp::Writer& reply) {
+void write_union(PartReplies parts, Joiner& reply) {
   if (write_first_error(parts, false, reply)) return;
-  const std::set<std::string_view> all = union_of(parts);
+  const std::vector<std::string_view> all = union_of(parts);
   reply.array(all.size());
-  for (const std::string_view element : all) reply.raw(element);
+  for (const std::string_view element : all) reply.quote(element);
 }
 
 void union_over_shards(Call& call) { send_to_shards(call, write_union); }

@@ -101,7 +101,7 @@ void send_transaction(Call& call, std::span<Command* const> requests, Transactio
                 [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
                  hashes = std::move(call.client.transaction->evaluated),
                  copy = call.client.transaction->copied_at ? call.parts.scripts.begin_copy() : nullptr,
-                 audience = std::move(audience)](std::span<const std::string> parts, resp::Writer& reply) {
+                 audience = std::move(audience)](std::span<const std::string> parts, Joiner& reply) {
                   audience.write(parts, reply);
                   if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) ||
                       !std::exchange(client.eval_denied, false))

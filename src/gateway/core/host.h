@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "gateway/core/joined_reply.h"
 #include "gateway/core/slow_request.h"
 #include "os/peer_end.h"
 #include "resp/buffer.h"
@@ -44,6 +45,10 @@ class Socket {
   // Append to output(), and then call flush().
   virtual resp::Buffer& output() = 0;
   virtual void flush() = 0;
+  virtual void send_joined(JoinedReply reply) {
+    reply.take(output());
+    flush();
+  }
   virtual std::size_t unsent_bytes() const = 0;
   // The peer's machine has not taken the connection yet, or has long acknowledged nothing that was sent.
   virtual bool is_unacknowledged() const = 0;
@@ -54,7 +59,7 @@ class Socket {
 
   // Input that on_input() has not consumed.
   virtual std::size_t backlog_bytes() const = 0;
-  // The memory that TLS holds for unfinished records and handshakes.
+  // The memory that TLS holds for unfinished records and handshakes, and the sent part of a JoinedReply.
   virtual std::size_t hidden_bytes() const { return 0; }
   // Places in the input, which count the socket's own bytes. For on_input(): where it stands once that much
   // is consumed.

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "gateway/server/outbox.h"
 #include "net/linger.h"
 #include "os/clock.h"
 #include "os/log.h"
@@ -24,9 +25,14 @@ class Sockets::Connection final : public Socket, public net::Stream {
   Connection(Sockets& sockets, bool to_node)
       : Stream(sockets.loop_, false), fresh_client(!to_node), sockets_(sockets) {}
 
-  resp::Buffer& output() override { return out(); }
+  resp::Buffer& output() override { return outbox_.empty() ? out() : outbox_.tail(); }
   void flush() override { release(unreleased()); }
-  std::size_t unsent_bytes() const override { return unsent(); }
+  void send_joined(JoinedReply reply) override {
+    if (reply.size() <= Outbox::kPortion) return Socket::send_joined(std::move(reply));
+    outbox_.add(std::move(reply));
+    on_written();
+  }
+  std::size_t unsent_bytes() const override { return unsent() + outbox_.size(); }
   bool is_unacknowledged() const override { return os::is_unacknowledged(fd(), kLongSilence); }
   // TLS can end the input while the socket stays open.
   os::PeerEnd peer_end() const override {
@@ -34,7 +40,9 @@ class Sockets::Connection final : public Socket, public net::Stream {
   }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
-  std::size_t hidden_bytes() const override { return tls_bytes(); }
+  std::size_t hidden_bytes() const override {
+    return tls_bytes() + outbox_.memory() - std::min(outbox_.memory(), outbox_.size());
+  }
   std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }
   std::uint64_t arrived() const override { return Stream::arrived(); }
   void offer_input() override { offer_backlog(); }
@@ -53,6 +61,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
     if (turn && !answered) sockets_.turns_[node] = *turn + 1;
     user = nullptr;
     close();
+    outbox_ = {};
     move_to(sockets_.closed_);
   }
   void turn_away() override {
@@ -94,6 +103,11 @@ class Sockets::Connection final : public Socket, public net::Stream {
   bool secure = false;  // It is a client with TLS.
 
  private:
+  void on_written() override {
+    if (outbox_.empty() || unsent() >= Outbox::kPortion) return;
+    outbox_.take_portion(out());
+    flush();
+  }
   void on_hidden_input() override {
     if (user != nullptr) user->on_hidden_input();
   }
@@ -129,6 +143,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
 
   Sockets& sockets_;
   std::string_view tls_failure_;
+  Outbox outbox_;  // While it has any output, the stream has some unsent too.
   HttpAnswer http_answer_;
   bool http_head_ = false;
 };
