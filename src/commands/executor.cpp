@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "commands/attempt.h"
 #include "commands/expectation.h"
 #include "commands/listing.h"
 #include "commands/once.h"
@@ -101,41 +102,44 @@ void drop_orders(const Call& call) {
 }
 
 // Why the request may be neither run nor queued, in the order in which Redis checks.
-std::optional<std::string> objection(Parts& parts, const Session& session, const Prepared& request) {
-  if (request.fault != Fault::kNone && request.fault != Fault::kCrossSlot) return fault_error(request);
+std::optional<resp::Refusal> objection(Parts& parts, const Session& session, const Prepared& request) {
+  using resp::plain_error;
+  using resp::Reason;
+  using resp::Refusal;
+  if (request.fault != Fault::kNone && request.fault != Fault::kCrossSlot)
+    return Refusal::worded(Reason::kError, fault_error(request));
   const Command& command = *request.command;
-  if (!session.authenticated && !command.has(kNoAuth)) return std::string(text_of(resp::Reason::kNoAuth));
-  if (session.in_multi && command.has(kNoMulti)) {
-    return fmt::format("ERR Command '{}' not allowed inside a transaction", command.name);
-  }
+  if (!session.authenticated && !command.has(kNoAuth)) return Reason::kNoAuth;
+  if (session.in_multi && command.has(kNoMulti))
+    return plain_error(fmt::format("Command '{}' not allowed inside a transaction", command.name));
   // A gateway has already sent the transaction's commands, which would otherwise run one by one.
   if (session.gateway && command.has(kBeginsTransaction)) return std::nullopt;
-  if (auto denial = parts.deny(session, command, request.args)) return denial;
+  std::optional<std::string> denial = parts.deny(session, command, request.args);
   // STALEREADS is a lasting mode, which a gateway also sets for its clients. So each use needs the right.
-  if (session.stale_reads && command.has(kRead | kWrite | kRunsOthers) && !command.has(kAdmin | kInAnyRole) &&
-      parts.db.is_passive(request.slot)) {
+  if (!denial && session.stale_reads && command.has(kRead | kWrite | kRunsOthers) &&
+      !command.has(kAdmin | kInAnyRole) && parts.db.is_passive(request.slot)) {
     constexpr std::string_view kMode[] = {"stalereads"};
-    if (auto denial = parts.deny(session, *parts.table.find(kMode), kMode)) return denial;
+    denial = parts.deny(session, *parts.table.find(kMode), kMode);
   }
-  if (request.fault == Fault::kCrossSlot) return fault_error(request);
+  if (denial) return Refusal::worded(Reason::kNoPermission, *denial);
+  if (request.fault == Fault::kCrossSlot) return Reason::kCrossSlot;
   // A gateway has answered QUEUED already, and a refusal here would spread to the link's other clients.
   const bool left_to_exec = session.gateway && session.in_multi;
-  if (!left_to_exec && would_exceed_memory(parts, command)) return std::string(parts.refuse_for_memory());
+  if (!left_to_exec && would_exceed_memory(parts, command)) return parts.note_lack_of_room();
   if (session.subscriptions && session.protocol == resp::Protocol::kResp2 && !command.has(kSubscribed)) {
-    return fmt::format(
-        "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in "
+    return plain_error(fmt::format(
+        "Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in "
         "this context",
-        command.name);
+        command.name));
   }
   if (is_queued(session, command) && session.transaction->bytes() > parts.options.max_transaction_bytes) {
-    return fmt::format("ERR A transaction may queue {} bytes at most", parts.options.max_transaction_bytes);
+    return plain_error(
+        fmt::format("A transaction may queue {} bytes at most", parts.options.max_transaction_bytes));
   }
-  if (is_queued(session, command) && session.transaction->queued.size() == kMaxQueuedCommands) {
-    return fmt::format("ERR A transaction may queue {} commands at most", kMaxQueuedCommands);
-  }
-  if (session.blocked && session.blocked->end == Blocked::End::kError) {
-    return "UNBLOCKED client unblocked via CLIENT UNBLOCK";
-  }
+  if (is_queued(session, command) && session.transaction->queued.size() == kMaxQueuedCommands)
+    return plain_error(fmt::format("A transaction may queue {} commands at most", kMaxQueuedCommands));
+  if (session.blocked && session.blocked->end == Blocked::End::kError)
+    return Refusal(Reason::kOther, {"UNBLOCKED client unblocked via CLIENT UNBLOCK"});
   return std::nullopt;
 }
 
@@ -149,8 +153,8 @@ void Parts::run(Call& call) {
   monitors.show(call);
   const std::size_t mark = call.reply.mark();
   if (options.read_only && (call.command.flags & (kWrite | kRunsOthers)) == kWrite) [[unlikely]] {
-    stop("ERR This cluster is set to read-only, and refuses every write; see quorate unfence");
-    return call.fail(stop_error);
+    stop(resp::plain_error("This cluster is set to read-only, and refuses every write; see quorate unfence"));
+    return call.fail(stop_error.text);
   }
   if (!db.undoable() && (call.command.has(kUndoable) || current.only_looks || may_be_too_large(call) ||
                          (call.command.has(kMayGrow) && is_overfull())))
@@ -171,14 +175,14 @@ void Parts::run(Call& call) {
     timed_out ? call.reply.null_array() : call.command.handler(call);
   } catch (const keyspace::TooManyEffects&) {
     if (current.effects_meet_room) stop_for_size();
-    stop(fmt::format("ERR One request may write {} bytes at most, so nothing was changed",
-                     options.max_effect_bytes));
-    call.fail(stop_error);
+    stop(resp::plain_error(fmt::format("One request may write {} bytes at most, so nothing was changed",
+                                       options.max_effect_bytes)));
+    call.fail(stop_error.text);
   } catch (const Allowance::Exceeded&) {
     stop_for_size();
-    call.fail(stop_error);
+    call.fail(stop_error.text);
   } catch (const Stopped&) {
-    call.fail(stop_error);
+    call.fail(stop_error.text);
   }
   current.allowance = allowance;  // The command has freed its working memory.
   if (db.used_bytes() > bytes_before && !call.command.has(kGrows) && is_overfull()) drop_orders(call);
@@ -187,7 +191,8 @@ void Parts::run(Call& call) {
     tracker.command_ended(call);
   CommandStats& counted = stats[call.command.id];
   counted.calls += current.blocked ? 0 : 1;
-  counted.failed += call.reply.since(mark).starts_with('-') ? 1 : 0;
+  const bool declined = current.declined && stop_error.reason != resp::Reason::kWatchFailed;
+  counted.failed += declined || call.reply.since(mark).starts_with('-') ? 1 : 0;
   if ((call.command.flags & (kWrite | kRunsOthers)) == kWrite && db.recorded())
     current.wrote = current.changed_data = true;
 }
@@ -252,19 +257,35 @@ bool Executor::act_as(Session& session, std::string_view user) {
 }
 
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
-  if (request.tag != nullptr) return execute_tagged(*this, session, request, out);
-  const std::size_t start = out.size();
+  Attempt attempt(*this, session, request, out);
+  Outcome outcome = request.tag != nullptr ? execute_tagged(attempt) : execute_untagged(attempt);
+  outcome.fate = attempt.fate();
+  outcome.has_once = attempt.has_once();
+  return outcome;
+}
+
+Outcome Executor::refuse(Session& session, const Prepared& request, const resp::Refusal& cause,
+                         resp::Buffer& out) {
+  Attempt attempt(*this, session, request, out);
+  ++parts_->errors[std::string(word_of(attempt.turn_away(cause)))];
+  refused(session, request);
+  return {.fate = attempt.fate(), .has_once = attempt.has_once()};
+}
+
+Outcome Executor::execute_untagged(Attempt& attempt) {
   Parts::Current& current = parts_->current;
   current.out_of_memory = false;
-  if (!answer(session, request, out)) return {.out_of_memory = current.out_of_memory};
+  if (!answer(attempt)) return {.out_of_memory = current.out_of_memory};
   // A script may have caught the refusal and gone on.
-  const bool out_of_memory =
-      current.out_of_memory && !current.wrote && out.view().substr(start).starts_with('-');
+  const bool out_of_memory = current.out_of_memory && attempt.fate() != resp::Fate::kRan;
   return {parts_->db.end(), current.wrote,        current.blocked,
           out_of_memory,    parts_->must_retry(), current.stopped};
 }
 
-bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& out) {
+bool Executor::answer(Attempt& attempt) {
+  Session& session = attempt.session;
+  const Prepared& request = attempt.request;
+  resp::Buffer& out = attempt.out;
   Parts& parts = *parts_;
   if (!parts.prefetcher.empty()) parts.prefetcher.run();
   const std::size_t start = out.size();
@@ -277,14 +298,15 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
                         !session.blocked;
   if (!ordinary || would_exceed_memory(parts, *request.command)) {
     if (const auto error = objection(parts, session, request)) {
-      reply.error(session.in_multi && is_exec(request) ? discarded_error(*error) : *error);
-      count_error(parts, reply.since(start));
+      attempt.refuse(*error, start);
+      count_error(parts, out.view().substr(start));
       refused(session, request);
       return false;
     }
     if (is_queued(session, *request.command)) {
       if (!session.transaction->rejected) session.transaction->add(request);
       reply.raw("+QUEUED\r\n");
+      attempt.pass(resp::Fate::kNotRun);
       return false;
     }
   }
@@ -309,12 +331,13 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   parts.current.session = nullptr;
   if (session.gateway) put_off_if_large(call, out.size() - start);
   if (parts.db.undoable() || parts.current.stopped) {
-    parts.conclude(call, out, start);
+    parts.conclude(call);
   } else if (reply.overflowed()) [[unlikely]] {
     out.take_back(start);
     resp::Writer(out).error(
         fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.reply_limit));
   }
+  attempt.end_run(start);
   if (out.view().substr(start).starts_with('-') && !parts.current.put_off) [[unlikely]] {
     count_error(parts, out.view().substr(start));
   }

@@ -3,9 +3,10 @@
 //   Prepared request = executor.prepare(args);       // for a whole pipeline first, which prefetches its keys
 //   Need need = executor.need(session, request);     // then for each request in turn
 //   if (need.access != Access::kNone) ask the gate; unless it is open, wait and ask need() again later, or
-//       write the refusal and call executor.refused(session, request);
+//       call executor.refuse(session, request, refusal, out);
 //   Outcome outcome = executor.execute(session, request, out);
 //   if (need.confirmed()) pass outcome.entries to replication, and hold the reply for that round;
+//   if (outcome.rests_on_tokens()) hold the reply or the refusal for a round all the same;
 //   while (Session* woken = executor.next_woken()) do the same with executor.blocked_request(*woken);
 #pragma once
 
@@ -26,6 +27,7 @@
 #include "commands/session.h"
 #include "replication/progress.h"
 #include "resp/buffer.h"
+#include "resp/fate.h"
 
 namespace quorate::keyspace {
 class Keyspace;
@@ -33,6 +35,7 @@ class Keyspace;
 
 namespace quorate::commands {
 
+class Attempt;
 class HotKeys;
 class Tracker;
 class Users;
@@ -90,9 +93,14 @@ struct Outcome {
   // No reply yet, though there may be entries. Run none of this session's later requests until next_woken()
   // has named it and its blocked_request() has been refused, or has run without blocking.
   bool blocked = false;
-  bool out_of_memory = false;        // That is why it was refused.
-  bool needed_stopped_slot = false;  // It was rolled back, and got TRYAGAIN.
-  bool undone = false;               // It was given up as it ran, for any reason, and changed nothing.
+  bool out_of_memory = false;              // That is why it was refused.
+  bool needed_stopped_slot = false;        // It was rolled back, and got TRYAGAIN.
+  bool undone = false;                     // It was given up as it ran, for any reason, and changed nothing.
+  resp::Fate fate = resp::Fate::kUnknown;  // As its client was told.
+  bool has_once = false;  // Its reply speaks of earlier attempts too, so it is INDOUBT if it is abandoned.
+
+  // Its reply says that no attempt has run, which a primary that has been replaced cannot know (S23).
+  bool rests_on_tokens() const { return has_once && fate == resp::Fate::kNotRun; }
 };
 
 struct CommandStats {
@@ -151,12 +159,14 @@ class Executor {
   Outcome execute(Session& session, const Prepared& request, resp::Buffer& out);
   // The part of execute() that writes the reply. It leaves the keyspace's entry open, and is false if the
   // request was refused or queued.
-  bool answer(Session& session, const Prepared& request, resp::Buffer& out);
+  bool answer(Attempt& attempt);
+  // In place of execute(), for a request that the server refuses. It writes the error.
+  Outcome refuse(Session& session, const Prepared& request, const resp::Refusal& cause, resp::Buffer& out);
   // For the request that has just run, whose arguments must still exist. Valid as long as the entries.
   replication::Footprint footprint(const Prepared& request, const Outcome& outcome);
   // What a request that is about to run may read. A repeat under ONCE reads only its token.
   replication::Footprint keys_to_read(const Prepared& request, bool repeats = false);
-  // The server answered in its place: fails or ends the transaction, and ends the wait of a blocked command.
+  // The request will not run: fails or ends the transaction, and ends the wait of a blocked command.
   void refused(Session& session, const Prepared& request);
 
   // A blocked session whose command should run again, because of a key, its timeout or set_served().
@@ -212,6 +222,7 @@ class Executor {
   Parts& parts() { return *parts_; }
 
  private:
+  Outcome execute_untagged(Attempt& attempt);
   Need untagged_need(const Session& session, const Prepared& request);
 
   std::unique_ptr<Parts> parts_;

@@ -66,7 +66,7 @@ void put_off_if_large(const Call& call, std::size_t reply_bytes) {
   const bool only_read = call.command.has(kRead) ||
                          (call.command.has(kRunsOthers) && !(parts.current.wrote && call.db.recorded()));
   if (!only_read && !call.db.undoable()) return;
-  parts.stop(resp::Refusal(resp::Reason::kLarge, {std::to_string(reply_bytes)}).text);
+  parts.stop({resp::Reason::kLarge, {std::to_string(reply_bytes)}});
   parts.current.put_off = true;
 }
 

@@ -51,6 +51,9 @@ class Host {
   // Whether the gate was open, when the request began, for this slot, or with none for the whole shard, which
   // the running request did not declare.
   virtual bool is_open(std::optional<Slot> slot, bool write) = 0;
+  // Whether every write to the slot is here, provided that the next round is confirmed. A standby answers
+  // reads, and may lack some.
+  virtual bool is_source_of(Slot slot) { return is_open(slot, false); }
 
   // Queues an encoded message behind the replies that the session already has. Never called for the session
   // whose command is running.

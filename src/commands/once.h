@@ -8,8 +8,8 @@ namespace quorate::commands {
 
 bool is_once_token(const keyspace::Item& item);
 bool is_once(const Command& command);
-// The token that an earlier run of this ONCE has left, unless it is known to have expired.
-const keyspace::Item* used_token(const Executor::Parts& parts, Slot slot, Args args);
+// The token that an earlier ONCE has left under this key, unless it is known to have expired.
+const keyspace::Item* used_token(const Executor::Parts& parts, Slot slot, std::string_view key);
 // Whether any ONCE that is queued in the transaction has one.
 bool has_used_token(Executor::Parts& parts, const Transaction& transaction);
 // The flags that stand for what this ONCE would do now: only read, for a repeat.

@@ -124,31 +124,41 @@ void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::s
   parts.current.wrote = true;
 }
 
+// Why no attempt with these words can run, if none can.
+std::optional<std::string> flaw_in(const Call& call, const Prepared& inner) {
+  if (inner.fault != Prepared::Fault::kNone) return fault_error(inner);
+  const Command& command = *inner.command;
+  const bool runs_script = command.group == Group::kScripting && command.has(kRunsOthers);
+  if (command.has(kNoScript | kAdmin) && !runs_script) return "ERR This command is not allowed in ONCE";
+  bool uses_token = false;
+  call.executor.parts().table.for_each_key(command, inner.args,
+                                           [&](std::string_view key) { uses_token |= key == call[1]; });
+  if (uses_token) return "ERR The ONCE token key must differ from the command's keys";
+  return std::nullopt;
+}
+
 void once(Call& call) {
-  const auto ttl_ms =
-      call.integer_between(2, 1, INT64_MAX - call.now_ms, "ERR invalid expire time in 'once' command");
-  if (!ttl_ms) return;
   require_time(call);
   Executor::Parts& parts = call.executor.parts();
   const Prepared inner = parts.resolve(call.args.subspan(kInnerAt));
-  if (inner.fault != Prepared::Fault::kNone) return call.fail(fault_error(inner));
-  const Command& command = *inner.command;
-  const bool runs_script = command.group == Group::kScripting && command.has(kRunsOthers);
-  if (command.has(kNoScript | kAdmin) && !runs_script)
-    return call.fail("ERR This command is not allowed in ONCE");
-  if (const auto denial = parts.deny(call.session, command, inner.args)) return call.fail(*denial);
-  bool uses_token = false;
-  parts.table.for_each_key(command, inner.args, [&](std::string_view key) { uses_token |= key == call[1]; });
-  if (uses_token) return call.fail("ERR The ONCE token key must differ from the command's keys");
+  std::optional<std::string> error = flaw_in(call, inner);
+  if (!error) error = parts.deny(call.session, *inner.command, inner.args);
+  const keyspace::Item* const token = error ? nullptr : call.db.find(call[1]);
+  parts.current.answers_repeat |= error || token != nullptr;
+  if (error) return call.fail(*error);
 
-  std::string header = token_header(command, inner.args);
-  if (const keyspace::Item* token = call.db.find(call[1])) return repeat(call, command, *token, header);
-  run_and_store(call, command, *ttl_ms, std::move(header));
+  std::string header = token_header(*inner.command, inner.args);
+  if (token != nullptr) return repeat(call, *inner.command, *token, header);
+  // The lifetime may differ between attempts, so a bad one must not refuse a repeat.
+  const auto ttl_ms =
+      call.integer_between(2, 1, INT64_MAX - call.now_ms, "ERR invalid expire time in 'once' command");
+  if (!ttl_ms) return;
+  run_and_store(call, *inner.command, *ttl_ms, std::move(header));
 }
 
 // A repeat changes nothing, so a shard that refuses writes still answers it.
 void refine_once(Executor& executor, const Session& /*session*/, Args args, Need& need) {
-  need.only_repeats = need.repeats = used_token(executor.parts(), *need.slot, args) != nullptr;
+  need.only_repeats = need.repeats = used_token(executor.parts(), *need.slot, args[1]) != nullptr;
   if (need.repeats) need.access = Access::kRead;
 }
 
@@ -192,14 +202,14 @@ void describe_doubted_tokens(const keyspace::Keyspace& db, Slot slot, std::strin
 
 bool is_once(const Command& command) { return command.handler == once; }
 
-const keyspace::Item* used_token(const Executor::Parts& parts, Slot slot, Args args) {
-  const keyspace::Item* const token = parts.db.peek(slot, args[1]);
+const keyspace::Item* used_token(const Executor::Parts& parts, Slot slot, std::string_view key) {
+  const keyspace::Item* const token = parts.db.peek(slot, key);
   return token != nullptr && !(parts.knows_time && token->expired(parts.now_ms)) ? token : nullptr;
 }
 
 Flags flags_of_once(Executor& executor, Slot slot, Args args) {
   const Executor::Parts& parts = executor.parts();
-  if (used_token(parts, slot, args) != nullptr) return kRead;
+  if (used_token(parts, slot, args[1]) != nullptr) return kRead;
   const Command* const inner = parts.table.find(args.subspan(kInnerAt));
   const bool frees = inner != nullptr && may_free(*inner) && parts.token_reserve.has_room(parts.now_ms);
   return frees ? kWrite : kWrite | kGrows;

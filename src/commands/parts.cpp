@@ -94,11 +94,11 @@ void Executor::Parts::close_revoked(Session* own) {
   }
 }
 
-std::string_view Executor::Parts::refuse_for_memory() {
-  const std::string_view error = text_of(host.shortage().value_or(resp::Reason::kOutOfMemory));
+resp::Reason Executor::Parts::note_lack_of_room() {
+  const resp::Reason reason = host.shortage().value_or(resp::Reason::kOutOfMemory);
   current.out_of_memory = true;
-  if (current.session != nullptr && current.session->in_multi) stop(std::string(error));
-  return error;
+  if (current.session != nullptr && current.session->in_multi) stop(reason);
+  return reason;
 }
 
 // A request may store what it brought and a little more, which a shard that evicts makes room for later.
@@ -128,47 +128,54 @@ void Executor::Parts::run_inside(const Call& outer, const Command& command, Args
   const bool whole_shard = command.has(kRead | kWrite) && !command.has(kRunsOthers) &&
                            command.keys.first == 0 && !command.keys.movable();
   if (whole_shard && current.slot && !host.is_open(std::nullopt, command.has(kWrite))) {
-    stop(std::string(text_of(resp::Reason::kSlotsStopped)));
+    stop(resp::Reason::kSlotsStopped);
   }
   if (command.has(kGrows) && db.used_bytes() > current.far_bytes && host.out_of_memory())
-    stop(std::string(refuse_for_memory()));
+    stop(note_lack_of_room());
   // Overwrites add no data, but their effects take memory on every copy.
   if (command.has(kWrite) && db.undoable() && db.recorded_bytes() > current.far_bytes + db.used_bytes())
-    stop("ERR The request has written far more than this shard holds, so nothing was changed");
+    stop(resp::plain_error("The request has written far more than this shard holds, so nothing was changed"));
   if (command.has(kIrrevocable)) check_growth();
-  if (current.stopped) return reply.error(stop_error);
+  if (current.stopped) return reply.error(stop_error.text);
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);
 }
 
-void Executor::Parts::stop(std::string error) {
+void Executor::Parts::decline(resp::Refusal error) {
+  current.declined = true;
+  if (!current.stopped) stop_error = std::move(error);
+}
+
+void Executor::Parts::stop(resp::Refusal error) {
   if (!std::exchange(current.stopped, true)) stop_error = std::move(error);
 }
 
 void Executor::Parts::stop_for_room() {
   current.out_of_memory = true;
-  stop(std::string(text_of(resp::Reason::kMachineFull)));
+  stop(resp::Reason::kMachineFull);
 }
 
 void Executor::Parts::stop_for_size() {
   if (current.may_have_grown) return stop_for_room();
   // OOM would tell the client to delete something, which may be just what it is trying to do.
-  stop(
-      "ERR The request needs more memory than the node has left for one, so nothing was changed; ask for "
-      "less at a time");
+  stop(resp::plain_error(
+      "The request needs more memory than the node has left for one, so nothing was changed; ask for "
+      "less at a time"));
 }
 
 void Executor::Parts::check_growth() {
   if (!current.began_overfull || !current.may_have_grown || current.stopped || !db.has_grown()) return;
-  stop(std::string(refuse_for_memory()));
+  stop(note_lack_of_room());
 }
 
 void Executor::Parts::stop_for_long_reply() {
-  stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", reply_limit));
+  stop(
+      resp::plain_error(fmt::format("The reply would exceed {} bytes, so nothing was changed", reply_limit)));
 }
 
 void Executor::Parts::stop_script_at(std::string_view limit) {
-  stop(fmt::format("ERR The script was stopped at its limit of {}, so nothing was changed", limit));
+  stop(resp::plain_error(
+      fmt::format("The script was stopped at its limit of {}, so nothing was changed", limit)));
 }
 
 void Executor::Parts::check_time() {
@@ -179,12 +186,12 @@ void Executor::Parts::check_time() {
   }
   current.request_budget.start(host);
   if (current.request_budget.exceeds(options.request_time, host)) {
-    stop(fmt::format("ERR The request was stopped after {} ms of work, so nothing was changed",
-                     to_millis(options.request_time)));
+    stop(resp::plain_error(fmt::format("The request was stopped after {} ms of work, so nothing was changed",
+                                       to_millis(options.request_time))));
   }
 }
 
-void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
+void Executor::Parts::conclude(const Call& call) {
   if (call.reply.overflowed()) stop_for_long_reply();
   check_growth();
   if (current.only_looks && !current.changed_data) [[unlikely]] {
@@ -205,10 +212,6 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
   // Keys that expired outside the undo log stay gone, so their notifications stand.
   std::erase_if(messages, [](const Message& message) { return message.reach != Message::Reach::kNode; });
   current.wrote = false;
-  out.take_back(start);
-  resp::Writer(out).error(call.command.has(kRunsTransaction) && !must_retry() && !current.put_off
-                              ? discarded_error(stop_error)
-                              : stop_error);
 }
 
 void Executor::Parts::listen() {

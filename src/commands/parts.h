@@ -66,14 +66,17 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
            host.shortage() == resp::Reason::kMachineFull;
   }
   // Returns the error for the running command. A transaction that has begun is given up with it.
-  std::string_view refuse_for_memory();
+  std::string_view refuse_for_memory() { return text_of(note_lack_of_room()); }
+  resp::Reason note_lack_of_room();
 
   void run(Call& call);
   // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
   void begin_undo(const Call& call);
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
-  void stop(std::string error);
+  void stop(resp::Refusal error);
+  // For an EXEC that runs none of its commands. It writes no reply, and gets this error.
+  void decline(resp::Refusal error);
   void stop_for_room();
   void stop_for_size();  // It has outgrown the room for one request.
   // Stops a request that has added to an overfull shard. Call it before anything that cannot be undone.
@@ -83,10 +86,10 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
   // Stops the request, or the script that is running, if it has used up its processor time.
   void check_time();
   bool must_retry() const {
-    return current.stopped && is_kind_of(resp::reason_of(stop_error), resp::Reason::kTryAgain);
+    return current.stopped && is_kind_of(stop_error.reason, resp::Reason::kTryAgain);
   }
-  // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
-  void conclude(const Call& call, resp::Buffer& out, std::size_t start);
+  // Commits the request or rolls it back, if it is undoable or stopped.
+  void conclude(const Call& call);
 
   // The keyspace reports changes only from this call until no one watches, waits or tracks any more.
   void listen();
@@ -121,6 +124,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
     bool only_looks = false;  // It reads a standby, so the keys that it finds expired are put back.
     int logged_lines = 0;
     bool stopped = false;
+    bool declined = false;
+    // Its reply is true whether or not an earlier attempt under ONCE has run.
+    bool answers_repeat = false;
     bool put_off = false;  // It was stopped for the size of its reply, and its gateway will send it again.
     bool effects_meet_room = false;  // Their limit is Options::room_for_request.
     bool out_of_memory = false;      // Something in it was refused for that reason.
@@ -143,7 +149,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
   Host& host;
   Current current;
   std::size_t reply_limit = 0;  // Of the latest request.
-  std::string stop_error;
+  resp::Refusal stop_error;     // Of a request that is stopped or declined.
   Instant now;
   std::int64_t now_us = 0;
   std::int64_t now_ms = 0;

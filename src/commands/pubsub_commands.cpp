@@ -80,12 +80,13 @@ template <Message::Reach kReach>
 void publish(Call& call) {
   Executor::Parts& parts = call.executor.parts();
   if (!call.session.may_publish) {
-    parts.stop(std::string(text_of(resp::Reason::kBehindRefusedWrite)));
-    return call.fail(parts.stop_error);
+    parts.stop(resp::Reason::kBehindRefusedWrite);
+    return call.fail(parts.stop_error.text);
   }
   if (parts.current.published_bytes > kMaxPublishedBytes) {
-    parts.stop("ERR One transaction or script may publish 64 MiB at most, so nothing was changed");
-    return call.fail(parts.stop_error);
+    parts.stop(
+        resp::plain_error("One transaction or script may publish 64 MiB at most, so nothing was changed"));
+    return call.fail(parts.stop_error.text);
   }
   const Publishing publishing = parts.current.in_script || call.session.in_multi ? Publishing::kInside
                                 : call.session.gateway                           ? Publishing::kForGateway

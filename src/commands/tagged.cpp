@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "commands/attempt.h"
 #include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/parts.h"
@@ -151,16 +152,20 @@ void add_trail(const messaging::Trail& trail, std::size_t start, resp::Buffer& o
   resp::Writer(out).bulk(encoded(trail));
 }
 
-Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out) {
+Outcome execute_tagged(Attempt& attempt) {
+  Executor& executor = attempt.executor;
+  Session& session = attempt.session;
+  const Prepared& request = attempt.request;
+  resp::Buffer& out = attempt.out;
   Executor::Parts& parts = executor.parts();
   if (Waiters::is_offered(session)) {
-    write_refusal(out, Reason::kReady, session.takes_codes());
+    attempt.turn_away(Reason::kReady);
     parts.waiters.remove(session);
     return {};
   }
   const Tag tag = Tag::decode(request.tag);
   const auto refuse = [&](const resp::Refusal& refusal) {
-    write_refusal(out, refusal, session.takes_codes());
+    attempt.turn_away(refusal);
     executor.refused(session, request);
     return Outcome();
   };
@@ -191,15 +196,16 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (verdict == Verdict::kRepeat) {
     // It is stored anew, so that it leaves only once it is as safe as a write.
     out.append(stored->bytes);
+    attempt.pass(resp::Fate::kRan);
     executor.refused(session, request);
   } else if (is_shed(executor, session, request)) {
-    resp::Writer(out).error(text_of(Reason::kOverloaded));
+    attempt.decline(Reason::kOverloaded, out.size());
     executor.refused(session, request);
   } else if (!has_expected_scripts(parts, session)) {
-    resp::Writer(out).error(discarded_error(text_of(Reason::kNoScript)));
+    attempt.refuse(Reason::kNoScript, out.size());
     executor.refused(session, request);
   } else {
-    executor.answer(session, request, out);
+    executor.answer(attempt);
   }
   if (session.expectation) order_messages(*session.expectation, parts.messages);
   if (stores && !parts.must_retry()) cancel_fenced(parts, session, request);

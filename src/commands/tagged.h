@@ -12,7 +12,7 @@ Need tagged_need(Executor& executor, const Session& session, const Prepared& req
 // Whether its reply is stored, and so must be whole when its command returns or stops blocking.
 bool stores_reply(const Prepared& request);
 // Executor::execute, for a request with a tag.
-Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out);
+Outcome execute_tagged(Attempt& attempt);
 // Adds it to the final reply that begins at `start`.
 void add_trail(const messaging::Trail& trail, std::size_t start, resp::Buffer& out);
 

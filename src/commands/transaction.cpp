@@ -6,6 +6,21 @@
 
 namespace quorate::commands {
 
+// A rejected transaction queues nothing more, so its own limit does not bound these.
+void Transaction::Tokens::add(Slot slot, std::string_view key, bool may_look) {
+  constexpr std::size_t kMaxBytes = 1 << 20;
+  last_is_hidden = !may_look || bytes + key.size() > kMaxBytes;
+  if (last_is_hidden) return void(++hidden);
+  keys.push_back({slot, std::string(key)});
+  bytes += sizeof(Token) + key.size();
+}
+
+void Transaction::Tokens::take_back_last() {
+  if (last_is_hidden) return void(--hidden);
+  bytes -= sizeof(Token) + keys.back().key.size();
+  keys.pop_back();
+}
+
 void Transaction::add(const Prepared& request) {
   const Command& command = *request.command;
   queued.push_back({request.command, static_cast<std::uint32_t>(request.args.size())});
@@ -40,7 +55,7 @@ void Transactions::end_multi(Session& session) {
   ended->flags = 0;
   ended->slot.reset();
   ended->cross_slot = ended->rejected = ended->has_once = ended->data_after_lasting = false;
-  ended->may_repeat = false;
+  if (!ended->tokens.empty()) ended->tokens = {};
   ended->lasting = nullptr;
 }
 

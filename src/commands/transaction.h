@@ -25,8 +25,27 @@ struct Transaction {
     std::string key;
   };
 
+  // Of each ONCE that was sent in the transaction, whether it was queued or refused.
+  struct Tokens {
+    struct Token {
+      Slot slot;
+      std::string key;
+    };
+
+    bool empty() const { return keys.empty() && hidden == 0; }
+    void add(Slot slot, std::string_view key, bool may_look);
+    void take_back_last();
+
+    std::vector<Token> keys;
+    std::size_t bytes = 0;
+    std::size_t hidden = 0;  // Those that the client may not look for, and those past the limit of bytes.
+    bool last_is_hidden = false;
+  };
+
   void add(const Prepared& request);
-  std::size_t bytes() const { return text.size() + sizes.size() * sizeof sizes[0] + watch_bytes; }
+  std::size_t bytes() const {
+    return text.size() + sizes.size() * sizeof sizes[0] + watch_bytes + tokens.bytes;
+  }
 
   std::vector<Queued> queued;
   std::vector<std::uint32_t> sizes;  // Of every queued argument,
@@ -34,9 +53,9 @@ struct Transaction {
   Flags flags = 0;                   // Of all the queued commands together, but for ONCE.
   std::optional<Slot> slot;
   bool cross_slot = false;
-  bool rejected = false;    // A command could not be queued.
-  bool has_once = false;    // What it needs depends on its token.
-  bool may_repeat = false;  // A ONCE may have run before, as things stood when it was queued or refused.
+  bool rejected = false;  // A command could not be queued.
+  bool has_once = false;  // What it needs depends on its token.
+  Tokens tokens;
   // The first command that changes the server in a way that cannot be undone, and whether one on data
   // follows.
   const Command* lasting = nullptr;

@@ -151,21 +151,23 @@ bool watches_hold(Call& call, const Transaction& transaction) {
 
 void run_queued(Call& call, const Transaction& transaction) {
   Executor::Parts& parts = call.executor.parts();
-  if (transaction.rejected) return call.fail(text_of(resp::Reason::kAborted));
-  if (transaction.cross_slot) return call.fail(text_of(resp::Reason::kCrossSlot));
+  if (transaction.rejected) return parts.decline(resp::Reason::kAborted);
+  if (transaction.cross_slot) return parts.decline(resp::Reason::kCrossSlot);
   const Flags flags = flags_of(call.executor, transaction);
   const bool may_be_given_up = transaction.slot || (flags & (kWrite | kRunsOthers)) != 0;
   if (transaction.data_after_lasting && may_be_given_up) {
-    return call.fail(discarded_error(fmt::format(
-        "'{}' cannot be undone, so it must come after the commands on data", transaction.lasting->name)));
+    return parts.decline({resp::Reason::kDiscarded,
+                          {fmt::format("'{}' cannot be undone, so it must come after the commands on data",
+                                       transaction.lasting->name)}});
   }
   if ((flags & kGrows) != 0 && parts.out_of_memory()) return call.fail(parts.refuse_for_memory());
   parts.current.slot = transaction.slot;
   call.slot = transaction.slot.value_or(0);
   call.db.begin(call.slot, call.now_ms);
   if (parts.current.only_looks && call.db.is_passive(transaction.slot)) call.db.hide_due_fields();
-  if (!watches_hold(call, transaction)) return call.reply.null_array();
+  if (!watches_hold(call, transaction)) return parts.decline(resp::Reason::kWatchFailed);
 
+  parts.current.answers_repeat = true;  // Each ONCE has an element of its own.
   parts.transactions.unwatch(call.session);
   if ((flags & kWrite) != 0) parts.begin_undo(call);
   call.reply.array(transaction.queued.size());
@@ -218,7 +220,7 @@ bool has_used_token(Executor::Parts& parts, const Transaction& transaction) {
   bool used = false;
   if (!transaction.has_once) return used;
   for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
-    used |= is_once(command) && used_token(parts, *transaction.slot, args) != nullptr;
+    used |= is_once(command) && used_token(parts, *transaction.slot, args[1]) != nullptr;
   });
   return used;
 }

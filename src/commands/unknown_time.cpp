@@ -16,7 +16,7 @@ bool looks_at_unnamed_keys(const Command& command) {
 void require_time(const Call& call) {
   Executor::Parts& parts = call.executor.parts();
   if (parts.knows_time) return;
-  parts.stop(std::string(text_of(resp::Reason::kTimeUnknown)));
+  parts.stop(resp::Reason::kTimeUnknown);
   throw Stopped();
 }
 

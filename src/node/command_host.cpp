@@ -38,6 +38,10 @@ bool CommandHost::is_open(std::optional<Slot> slot, bool write) {
   return gate == Gate::kOpen || (gate == Gate::kStandby && !write);
 }
 
+bool CommandHost::is_source_of(Slot slot) {
+  return parts_.service.gate({.slot = slot}, parts_.executor.now()) == Gate::kOpen;
+}
+
 ShardId CommandHost::shard() {
   return parts_.replica.view() != nullptr ? parts_.replica.view()->shard : ShardId();
 }

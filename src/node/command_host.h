@@ -33,6 +33,7 @@ class CommandHost final : public FamilyHost {
   Instant clock() override;
   Duration processor_time() override;
   bool is_open(std::optional<Slot> slot, bool write) override;
+  bool is_source_of(Slot slot) override;
   ShardId shard() override;
   std::optional<Tenure> latest_recovery() override;
   bool forwards_writes() override;

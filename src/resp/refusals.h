@@ -95,6 +95,7 @@ enum class Reason : std::uint8_t {
   kWritesReplaced,
   kOldMap,
   kInputEnded,
+  kWatchFailed,  // A client gets a null for it, unless its transaction is in doubt.
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -272,6 +273,7 @@ inline constexpr RefusalRow kRefusals[] = {
     {kInputEnded, kConnection, Ran::kNo, Remedy::kNone,
      "ERR This connection has closed its sending side, so its blocking pop took nothing, and nothing behind "
      "the pop runs. Keep the connection open, or use a pop that does not block"},
+    {kWatchFailed, kRequest, Ran::kNo, Remedy::kNone, "EXECABORT A watched key may have changed"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {
@@ -325,8 +327,18 @@ struct Refusal {
     text.append(rest);
   }
 
+  // For an error whose whole text is at hand.
+  static Refusal worded(Reason why, std::string_view whole) {
+    Refusal refusal;
+    refusal.reason = why;
+    refusal.text = whole;
+    return refusal;
+  }
+
   Reason reason = Reason::kOther;
   std::string text;
 };
+
+inline Refusal plain_error(std::string_view why) { return {Reason::kError, {why}}; }
 
 }  // namespace quorate::resp

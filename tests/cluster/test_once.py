@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
+from pairs import attach
 from test_refusals import fill, send_whole
 from test_revocation import tag
 
@@ -150,3 +151,83 @@ def test_a_gateways_repeat_in_a_transaction_is_in_doubt_at_a_full_node(make_clus
         assert "upgrade the gateway" in str(link.call("GATEWAY", "HELLO", "test", "LEVEL", 3))
         link.call("GATEWAY", "HELLO", "test", "LEVEL", 4)
         assert link.pipeline([*queued, ("TAGGED", tag(1, "a"), *run)])[-1][0].code == "INDOUBT"
+
+
+def spoiled(charge):
+    """Transactions that hold the charge and cannot run, with the reply that a first attempt gets."""
+    for beside, code in (("SET", "{a}x"), "EXECABORT"), (("SET", "{b}x", 1), "CROSSSLOT"):
+        yield [("MULTI",), charge, beside, ("EXEC",)], code
+        yield [("MULTI",), beside, charge, ("EXEC",)], code
+    yield [("MULTI",), charge, ("EXEC", "now")], "EXECABORT"
+    yield [("WATCH", "{a}w"), ("INCR", "{a}w"), ("MULTI",), charge, ("EXEC",)], None
+
+
+def test_a_transaction_that_cannot_run_is_in_doubt_if_it_holds_a_repeat(make_cluster):
+    server = make_cluster(shards=1, replicas=0).primary()
+    charge = ("ONCE", "{a}token", 600_000, "INCR", "{a}n")
+    with server.connect() as client:
+        for requests, code in spoiled(charge):
+            reply = client.pipeline(requests)[-1]
+            assert getattr(reply, "code", reply) == code, requests
+        assert client.call(*charge) == 1
+        for requests, _ in spoiled(charge):
+            assert client.pipeline(requests)[-1].startswith("INDOUBT It may have run before"), requests
+        assert client.call("ONCE", "{a}token", 0, "INCR", "{a}n") == 1
+        assert client.call("ONCE", "{a}token", 600_000, "INCR", "{b}n").code == "CROSSSLOT"
+
+
+def test_a_refusal_shows_nothing_of_a_token_to_a_client_without_the_right(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    assert node.call("ONCE", "{a}used", 600_000, "INCR", "{a}n") == 1
+    assert node.call("ACL", "SETUSER", "other", "on", ">secret", "~{b}*", "+@all") == "OK"
+    assert node.call("ACL", "SETUSER", "default", "resetpass", ">secret") == "OK"
+    for token in "{a}used", "{a}unused":
+        charge = ("ONCE", token, 600_000, "INCR", "{a}n")
+        with node.connect() as client:
+            assert client.call(*charge).startswith(
+                "INDOUBT It may have run before under ONCE. This attempt got: NOAUTH"
+            )
+            assert client.call("AUTH", "other", "secret") == "OK"
+            _, denial, end = client.pipeline([("MULTI",), charge, ("EXEC",)])
+            assert (client.call(*charge).code, denial.code, end.code) == ("NOPERM", "NOPERM", "INDOUBT")
+
+
+def test_a_redirected_transaction_ends_as_cluster_clients_expect(make_cluster):
+    cluster = make_cluster(shards=1)
+    charge = ("ONCE", "{a}token", 600_000, "INCR", "{a}n")
+    assert cluster.call(*charge) == 1
+    with cluster.replicas()[0].connect() as client:
+        replies = client.pipeline([charge, ("MULTI",), charge, ("EXEC",)])
+    assert [getattr(reply, "code", reply) for reply in replies] == ["MOVED", "OK", "MOVED", "EXECABORT"]
+
+
+@pytest.mark.parametrize("direct", [True, False])
+def test_a_standby_that_lacks_the_token_leaves_a_repeat_in_doubt(make_cluster, direct):
+    source, standby = make_cluster(shards=1, replicas=0), make_cluster(shards=1, replicas=0)
+    attach(standby, source)
+    charge = ("ONCE", "{a}token", 600_000, "INCR", "{a}n")
+    standby.kill()
+    assert source.call(*charge) == 1
+    source.kill()
+    standby.start()
+    server = standby.primary() if direct else standby.add_gateway()
+    with server.connect() as client:
+        wait_until(lambda: "STANDBY" in client.call("SET", "a", 1), "the standby to serve")
+        for mode in ("PING",), ("STALEREADS",):
+            assert client.pipeline([mode, charge])[-1].startswith(
+                "INDOUBT It may have run before under ONCE. This attempt got: STANDBY"
+            )
+            assert client.pipeline([("MULTI",), charge, ("EXEC",)])[-1].code == "INDOUBT"
+
+
+def test_a_primary_that_may_have_been_replaced_does_not_vouch_for_a_token(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, replicas = cluster.primary(), cluster.replicas()
+    requests = [("MULTI",), ("ONCE", "{a}token", 600_000, "INCR", "{a}n"), ("SET", "{a}x"), ("EXEC",)]
+    with primary.connect() as client:
+        assert client.pipeline(requests)[-1].code == "EXECABORT"
+        assert client.pipeline(requests[:-1])[:2] == ["OK", "QUEUED"]
+        for replica in replicas:
+            replica.pause()
+        client.send(requests[-1])
+        assert client.read().code == "INDOUBT"

@@ -127,7 +127,7 @@ std::string Engine::describe_failure(const Call& call) {
     call.executor.parts().stop_script_at(sandbox_.stop() == Sandbox::Stop::kTime
                                              ? fmt::format("{} ms", to_millis(options.script_time))
                                              : fmt::format("{} bytes of memory", sandbox_.memory_limit()));
-    return call.executor.parts().stop_error;
+    return call.executor.parts().stop_error.text;
   }
   if (lua_istable(lua_, -1) && push_field(lua_, "err", LUA_TSTRING)) {
     return std::string(to_text(lua_, -1).substr(0, kMaxErrorBytes));

@@ -43,8 +43,8 @@ std::string_view enter_slot(const Context& context, Slot slot) {
   if (!parts.db.served().contains(slot))
     return "ERR Script attempted to access a non local key in a cluster node";
   if (!parts.host.is_open(slot, !context.read_only)) {
-    parts.stop(std::string(text_of(resp::Reason::kScriptSlotStopped)));
-    return parts.stop_error;
+    parts.stop(resp::Reason::kScriptSlotStopped);
+    return parts.stop_error.text;
   }
   parts.current.slot = slot;
   parts.db.settle_slot(slot);

@@ -292,7 +292,7 @@ void Checks::note_lost_transaction(const Offer& offer, const Verdict& verdict) {
 // A script that was stopped for its message holds back its slot, as a transaction does.
 void Checks::note_refused(const Offer& offer, Reason reason) {
   const commands::Executor::Parts& parts = executor_.parts();
-  if (reason == Reason::kOutOfMemory || parts.stop_error != text_of(Reason::kBehindRefusedWrite))
+  if (reason == Reason::kOutOfMemory || parts.stop_error.reason != Reason::kBehindRefusedWrite)
     return hold_back_followers(offer, reason);
   if (!offer.client.is_behind_refusal(offer.need.slot))
     offer.client.note_refusal({Reason::kBehindRefusedWrite, offer.need.slot});

@@ -13,6 +13,7 @@ namespace {
 
 using commands::Access;
 using commands::Prepared;
+using resp::Fate;
 using resp::Reason;
 using Status = resp::RequestParser::Status;
 
@@ -34,8 +35,7 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
       slow_log_(slow_log),
       stats_(stats),
       resends_(executor.parts().table),
-      checks_(executor, replica, service, clients, stats),
-      repeats_(executor, service) {
+      checks_(executor, replica, service, clients, stats) {
   stats_.command_time.resize(executor_.commands().size());
 }
 
@@ -237,22 +237,20 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   client.waiting_since = kNever;
   executing_ = &client;
   executed_request_ = &request;
-  const bool may_repeat = repeats_.note(client, request, now_);
   commands::Outcome outcome = executor_.execute(client, request, out);
   if (executor_.has_messages()) [[unlikely]]
     outcome.entries = executor_.route_messages(outcome.entries, mark, out);
-  if (may_repeat) [[unlikely]]
-    repeats_.mend_reply(client, request, mark);
   executing_ = nullptr;
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
-  replication::Barrier barrier;
-  if (need.confirmed()) {
-    barrier = replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome));
-  }
+  replication::Barrier barrier =
+      need.confirmed()
+          ? replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome))
+          : barrier_for_tokens(outcome);
+  client.doubted |= outcome.fate == Fate::kUnknown && !client.gateway;
   if (outcome.wrote) first_write_.wrote(barrier);
   // B5: a write that finds its work done, or gets a stored reply, relies on an earlier one.
-  if (outcome.wrote || need.repeats || (offer.writes() && !out.view().substr(mark).starts_with('-'))) {
+  if (outcome.wrote || need.repeats || (offer.writes() && (outcome.fate == Fate::kRan || outcome.blocked))) {
     if (replica_.leading() && !client.gateway) client.written.note(replica_.view()->shard, replica_.end());
   }
   if (executor_.has_messages()) [[unlikely]]
@@ -274,7 +272,7 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   if (hub_waits_ != 0) [[unlikely]]
     client.await_hubs(out.size() - mark, std::exchange(hub_waits_, 0), std::exchange(hub_bytes_, 0));
   if (out.size() > mark || outcome.wrote)
-    replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote || need.repeats}, now_);
+    replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote || outcome.has_once}, now_);
   if (outcome.blocked && !client.ending()) client.state = State::kBlocked;
   if (client.closing) [[unlikely]]
     finish(client);
@@ -301,8 +299,8 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
 
 void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   Connection& client = offer.client;
-  if (verdict.hangs_up) return fail(client, text_of(verdict.reason));
-  if (client.tracking && offer.request.command != nullptr && offer.request.fault == Prepared::Fault::kNone) {
+  if (client.tracking && !verdict.hangs_up && offer.request.command != nullptr &&
+      offer.request.fault == Prepared::Fault::kNone) {
     executor_.tracker().refusing(client, *offer.request.command, offer.request.args);
     if (!client.is_open()) return;
   }
@@ -311,21 +309,26 @@ void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   // A gateway reports those that it passes on.
   if (verdict.reason == Reason::kOverloaded && !client.gateway)
     ++stats_.requests_shed[std::string(client.user_name())];
-  // A gateway sends a shed ONCE again, and must know it for shedding in order to hold back.
-  const bool comes_again =
-      verdict.reason == Reason::kMoved || (verdict.reason == Reason::kOverloaded && client.gateway);
-  const bool may_repeat = !comes_again && repeats_.note(client, offer.request, now_);
-  write_refusal(client, {verdict.reason, offer.need.slot}, may_repeat);
-  executor_.refused(client, offer.request);
-  apply_reply_mode(client, mark);
+  const commands::Outcome outcome = executor_.refuse(
+      client, offer.request, service_.router.error({verdict.reason, offer.need.slot}), client.out());
+  if (!verdict.hangs_up) apply_reply_mode(client, mark);
+  const std::size_t size = client.out().size() - mark;
   // Only WAIT can tell a client that gets no replies.
-  client.doubted |= (may_repeat && !client.gateway) || (may_write && client.out().size() == mark);
-  replies_.pass(client, client.out().size() - mark);
+  client.doubted |= (outcome.fate == Fate::kUnknown && !client.gateway) || (may_write && size == 0);
+  replies_.hold(client, size, barrier_for_tokens(outcome), {offer.need.slot, true}, now_);
+  if (verdict.hangs_up) finish(client);
 }
 
-void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal, bool may_repeat) {
-  resp::Refusal error = service_.router.error(refusal);
-  if (may_repeat) error = resp::refused_repeat(error.text);
+// To say that a token is absent is to read it, so that word waits for a round as any read does.
+replication::Barrier Dispatcher::barrier_for_tokens(const commands::Outcome& outcome) {
+  if (!outcome.rests_on_tokens()) [[likely]]
+    return {};
+  ++work_done_;
+  return replica_.executed({}, replication::Keys());
+}
+
+void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal) {
+  const resp::Refusal error = service_.router.error(refusal);
   ++executor_.errors()[std::string(word_of(error.reason))];
   resp::write_refusal(client.out(), error, client.takes_codes());
 }

@@ -9,7 +9,6 @@
 #include "node/clients/checks.h"
 #include "node/clients/clients.h"
 #include "node/clients/first_write.h"
-#include "node/clients/repeats.h"
 #include "node/clients/sender.h"
 #include "node/clients/slow_log.h"
 #include "resp/load_notice.h"
@@ -29,7 +28,8 @@ class Dispatcher {
   void on_hidden_input(Connection& client) { clients_.count(client, 0); }
   void on_broken(Connection& client);
   std::uint64_t input_end(const Connection& client);
-  void write_refusal(Connection& client, const serving::Refusal& refusal, bool may_repeat = false);
+  // In place of a held reply or a late answer. A request with ONCE comes here only for an INDOUBT.
+  void write_refusal(Connection& client, const serving::Refusal& refusal);
   void count_output(std::size_t bytes) { stats_.client_bytes_out += bytes; }
   // Takes the input of a connection that begins with an HTTP request, and returns how much it consumed.
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
@@ -95,6 +95,7 @@ class Dispatcher {
   void execute(const Checks::Offer& offer);
   void run_woken();
   void refuse(const Checks::Offer& offer, Checks::Refuse verdict);
+  replication::Barrier barrier_for_tokens(const commands::Outcome& outcome);
   void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
   void fail(Connection& client, std::string_view error);
@@ -159,7 +160,6 @@ class Dispatcher {
   std::uint64_t work_done_ = 0;
   FirstWrite first_write_;
   Checks checks_;
-  Repeats repeats_;
 };
 
 }  // namespace quorate::node

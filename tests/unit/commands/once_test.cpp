@@ -63,6 +63,29 @@ TEST_F(OnceTest, ARepeatComesInTheAskersProtocol) {
   EXPECT_EQ(client().run("once {r}t 1000 hgetall {r}"), R"(["f", "v"])");
 }
 
+TEST_F(OnceTest, EveryRefusalOfARepeatIsInDoubtButMovedAndNoPerm) {
+  Client& sender = client();
+  const auto refuse = [&](std::string_view token, const resp::Refusal& cause) {
+    const std::string_view args[] = {"once", token, "1000", "incr", "{r}"};
+    resp::Buffer out;
+    const Outcome outcome = executor.refuse(sender, executor.prepare(args), cause, out);
+    return std::pair(resp::reason_of(out.view()), outcome.rests_on_tokens());
+  };
+  run("once {r}used 1000 incr {r}");
+  for (const resp::RefusalRow& row : resp::kRefusals) {
+    if (resp::may_have_run(row.reason)) continue;
+    const resp::Refusal cause = resp::Refusal::worded(row.reason, row.text);
+    const resp::Reason plain = resp::reason_of(row.text);
+    const bool stands = row.reason == resp::Reason::kMoved || row.text.starts_with("NOPERM");
+    EXPECT_EQ(refuse("{r}used", cause), std::pair(stands ? plain : resp::Reason::kInDoubt, false))
+        << row.text;
+    EXPECT_EQ(refuse("{r}new", cause), std::pair(plain, row.reason != resp::Reason::kMoved)) << row.text;
+    stopped = SlotSet::all();
+    EXPECT_EQ(refuse("{r}new", cause).first, stands ? plain : resp::Reason::kInDoubt) << row.text;
+    stopped = {};
+  }
+}
+
 TEST_F(OnceTest, NeverBlocks) { EXPECT_EQ(run("once {r}t 1000 blpop {r} 0"), "nil"); }
 
 TEST_F(OnceTest, ATransactionThatFreesMemoryRunsOnAFullShard) {

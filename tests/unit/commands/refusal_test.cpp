@@ -42,7 +42,7 @@ TEST_F(RefusalTest, ARepeatInATransactionIsAnsweredByAShardThatRefusesWrites) {
   EXPECT_EQ(transact({charge, "get {r}sum"}), R"([-250, "-250"])");
   EXPECT_EQ(last_need.access, Access::kRead);
   EXPECT_THAT(transact({charge, "once {r}next 1000 incr {r}sum"}),
-              StartsWith(std::string(kAbortedForMemory)));
+              StartsWith("-INDOUBT It may have run before under ONCE. This attempt got: OOM"));
   advance(1001);
   EXPECT_THAT(transact({charge}), StartsWith(std::string(kAbortedForMemory)));
 }
