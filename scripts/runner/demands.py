@@ -16,4 +16,4 @@ def plain(test: str, timed: bool) -> Demand:
 def sanitized(test: str, timed: bool) -> Demand:
     if "_under_load" in test:
         return Demand(4, own=True)
-    return Demand(2, own=True) if timed else Demand(0.75)
+    return Demand(3, own=True) if timed else Demand(0.75)

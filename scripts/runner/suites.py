@@ -49,7 +49,8 @@ class Suites:
         address = {"QUORATE": f"{self._address}/quorate", "QUORATE_SANITIZE": "address,undefined"}
         thread = {"QUORATE": f"{self._thread}/quorate", "QUORATE_SANITIZE": "thread"}
         # ThreadSanitizer's build is so slow that an endless load above this rate becomes a closed loop.
-        thread["QUORATE_TEST_RATE"] = str(100 * self._cores)
+        # A test under load has four cores at most.
+        thread["QUORATE_TEST_RATE"] = str(800 * min(self._cores, 4))
         light = ["-m", "not slow"]
         sockets = [f"tests/cluster/test_{name}.py" for name in OF_SOCKETS]
         everything = ["build-tests", "clients-install", "kubernetes-install", "releases"]

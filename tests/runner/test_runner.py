@@ -18,6 +18,8 @@ from runner.queue import Queue
 from runner.record import Record, read_results
 from runner.suites import USUAL, Suites
 
+# These tests share out cores themselves, so no outer queue may move them.
+pytestmark = pytest.mark.timed
 CORES = sorted(os.sched_getaffinity(0))[:2]
 ONE = Demand(1)
 
