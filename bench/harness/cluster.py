@@ -191,15 +191,20 @@ class Cluster:
         """Returns the shard's primary once that is not `old`."""
         return wait_until(lambda: (node := self.primary(shard)) is not old and node, f"an heir of {old}")
 
-    def wait_identical(self) -> None:
-        """Until the in-sync copies of each shard hold the same data. Stop the writes first."""
+    def wait_identical(self, lacking: Sequence[int] = ()) -> None:
+        """Until each shard has all its copies in sync, and they hold the same data. Stop the writes first.
+
+        `lacking` names a shard once for each copy that it has to do without.
+        """
+        count = self.status()["replicas"] + 1
 
         def identical(shard: int) -> bool:
             # A node that leaves the shard meanwhile discards its data, so each try asks who the copies are.
-            return len({tuple(node.call("QUORATE", "DIGEST")) for node in self.copies(shard)}) == 1
+            digests = [tuple(node.call("QUORATE", "DIGEST")) for node in self.copies(shard)]
+            return len(digests) >= count - lacking.count(shard) and len(set(digests)) == 1
 
         for shard in [each["shard"] for each in self.status()["shards"]]:
-            wait_until(partial(identical, shard), f"the copies of shard {shard} to hold the same data")
+            wait_until(partial(identical, shard), f"all copies of shard {shard} to hold the same data")
 
     def call(self, *command: object, timeout: float = 60) -> Any:
         """Follows redirects and repeats refusals, which did not happen. Any other error is returned."""

@@ -25,7 +25,7 @@ def test_a_library_keeps_its_state_through_a_failover(cluster, scenario):
         cluster.wait_for_heir(shard, old)
         program.communicate("\n")
     assert program.returncode == 0
-    cluster.wait_identical()
+    cluster.wait_identical(lacking=[shard])
 
 
 def tool(*command):

@@ -275,10 +275,10 @@ def half_restored(make_cluster, folder):
                 restore.pause()
             return 0 < first.call("DBSIZE") < 150
 
-        def check_whole():
+        def check_whole(lacking=()):
             assert [cluster.primary().call(*read) for read in reads] == expected
             assert cluster.call("EVALSHA", script, 1, "hold") == "12.50"
-            cluster.wait_identical()
+            cluster.wait_identical(lacking)
 
         wait_until(paused_half_way)
         return cluster, restore, check_whole
@@ -314,7 +314,7 @@ def test_a_restore_outlasts_its_primary(half_restored):
     assert_refuses_clients(cluster.wait_for_heir(0, old))
     restore.resume()
     assert restore.wait_down() == 0, restore.log()
-    check_whole()
+    check_whole(lacking=[0])
 
 
 @pytest.mark.slow
@@ -326,7 +326,7 @@ def test_a_restore_outlasts_a_primary_that_falls_silent(half_restored):
     restore.resume()
     assert restore.wait_down(120) == 0, restore.log()
     old.kill()
-    check_whole()
+    check_whole(lacking=[0])
 
 
 def test_a_restore_that_stops_leaves_its_slots_refused_until_it_is_run_again(half_restored, folder):
