@@ -1,8 +1,11 @@
 // Random faults: a fixed set of seeds, and every seed that has ever failed.
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "sim/plan.h"
 #include "sim/sickness.h"
+#include "sim/stories/story.h"
 #include "sim/trial.h"
 
 namespace quorate::sim {
@@ -54,16 +57,27 @@ TEST_P(Plans, ThatOnceFailedWithNoSeals) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Plans, ::testing::ValuesIn(kFailedPlans));
 
-// These are expected to fail, but a change of timing may let one pass. No other violation is excused.
+// A change of timing may let a plan pass. So while no plan has shown its violation, each plays its next seed.
+// No other violation is excused.
 TEST(Seeds, ThoseOfOpenBugs) {
+  std::map<std::string, std::vector<Plan>> plans_by_violation;
   for (const auto& [expected, text] : std::initializer_list<std::pair<std::string, const char*>>{
 #include "sim/open_plans.inc"
-       }) {
-    const std::optional<Violation> violation = run_trial(parse_plan(text)).violation;
-    fmt::print("{}: {:.20}\n", violation ? "fails as expected" : "passes", text);
-    if (violation) {
-      EXPECT_EQ(violation->kind, expected) << text;
+       })
+    plans_by_violation[expected].push_back(parse_plan(text));
+
+  for (auto& [expected, plans] : plans_by_violation) {
+    bool shown = false;
+    for (unsigned round = 0; round < 30 && !shown; ++round) {
+      for (Plan& plan : plans) {
+        if (const std::optional<Violation> violation = run_trial(plan).violation) {
+          EXPECT_EQ(violation->kind, expected) << to_text(plan);
+          shown = true;
+        }
+        ++plan.seed;
+      }
     }
+    expect_failure(!shown, expected);
   }
 }
 

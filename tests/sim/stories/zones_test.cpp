@@ -149,14 +149,14 @@ STORY(Zones, AShardFailsOverThoughItsReplicasZonesAreCutApart) {
     EXPECT_LT(outage_with_the_replicas_zones_cut_apart(seed), 5) << seed;
 }
 
-// These are expected to miss those 5 s, but a change of timing may let one pass. The shard must still return.
+// Few seeds miss those 5 s, and a change of timing changes which. The shard must still return.
 STORY(OpenBugs, AShardWhoseReplicasZonesAreCutApartAlwaysFailsOverQuickly) {
-  for (const std::uint64_t seed : {53, 167}) {
-    const double outage = outage_with_the_replicas_zones_cut_apart(seed);
-    fmt::print("{}: seed {}: no write for {:.1f} s\n", outage < 5 ? "passes" : "fails as expected", seed,
-               outage);
-    EXPECT_LT(outage, 20) << seed;
-  }
+  double longest =
+      std::max(outage_with_the_replicas_zones_cut_apart(53), outage_with_the_replicas_zones_cut_apart(167));
+  for (std::uint64_t seed = 1; seed <= 600 && longest < 5; ++seed)
+    longest = outage_with_the_replicas_zones_cut_apart(seed);
+  expect_failure(longest < 5, fmt::format("no write for {:.1f} s", longest));
+  EXPECT_LT(longest, 20);
 }
 
 STORY(Zones, TheVotersOutliveAllSpares) {
