@@ -69,10 +69,10 @@ def test_promises_hold_through_gateways_and_replicas(folder, ports):
 
 
 def test_a_gateway_may_give_only_the_errors_that_the_manual_lists():
-    def verdict(reply, took, hard_times=(), stops=(), linked=math.inf):
+    def verdict(reply, took, hard_times=(), stops=(), linked=math.inf, holds_up_others=False):
         outcome = "refused" if reply and Failure(reply).refused else "unknown"
         failed = op("b", 1, 1 + took, outcome, node=Label("gateway g"), reply=reply and Failure(reply))
-        failed.node.linked = linked
+        failed.node.linked, failed.holds_up_others = linked, holds_up_others
         return kinds(
             check_gateway_errors([op("a", 0.9, 0.95, node=Label("gateway g")), failed], hard_times, stops)
         )
@@ -81,6 +81,12 @@ def test_a_gateway_may_give_only_the_errors_that_the_manual_lists():
     assert not verdict("TRYAGAIN", 2, always) and not verdict("INDOUBT", 30, always)
     assert not verdict(None, 1, stops=[(1.5, 3, "g")])
     assert verdict("TRYAGAIN", 10) and verdict("TRYAGAIN", 1, always) and verdict("INDOUBT", 20, always)
+    # The short wait needs both a shard that is down, and other shards' replies behind the write.
+    down = "INDOUBT shard 2 is down"
+    assert not verdict(down, 2, always, holds_up_others=True) and verdict(down, 2, always)
+    assert verdict(down, 1, always, holds_up_others=True) and verdict(
+        "INDOUBT", 2, always, holds_up_others=True
+    )
     restart = [(0.2, 0.5, "g")]
     assert not verdict(None, 1, stops=restart, linked=0) and verdict(None, 1, stops=restart, linked=0.6)
     assert verdict("TRYAGAIN", 10, stops=restart, linked=0)

@@ -48,7 +48,7 @@ def test_a_pipeline_that_begins_with_unheld_replies_is_answered_in_one_piece(mak
     # A node ends a client's turn after 0.5 ms, and sends what it has. So a sooner piece has no excuse.
     assert [took for took in splits if took < 0.0005] == []
     # Under a sanitizer, a tenth of the turns can take that long.
-    assert len(splits) < (250 if os.environ.get("QUORATE_SANITIZE") else 25)
+    assert len(splits) < (75 if os.environ.get("QUORATE_SANITIZE") else 25)
 
 
 def test_a_client_may_write_a_whole_pipeline_before_it_reads(make_node):
