@@ -134,15 +134,6 @@ class Cluster:
     def shard(self, number: int = 0) -> Any:
         return next(shard for shard in self.status()["shards"] if shard["shard"] == number)
 
-    def channel(self, hub: int, home: int | None = None) -> str:
-        """A classic channel whose hub is that shard's primary. As a key, it belongs to the shard `home`."""
-        slots = self.shard(hub)["slots"]
-        served = {lane for lane in range(8) if any(first <= 2048 * lane <= last for first, last in slots)}
-        names = (f"news{n}" for n in range(1000))
-        return next(
-            name for name in names if key_slot(name) % 8 in served and home in (None, self.shard_of(name))
-        )
-
     def shard_of(self, key: object) -> int:
         slot, shards = key_slot(key), self.status()["shards"]
         return next(

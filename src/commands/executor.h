@@ -191,7 +191,7 @@ class Executor {
   // Messages for this channel or pattern may have been lost on their way here.
   void miss(std::string_view name, bool pattern);
   // The same for all of them. A gateway does not cover that with another node's.
-  void miss_all(Lanes lanes = kAllLanes);
+  void miss_all(messaging::Spread spread, Lanes lanes);
 
   // For INFO and metrics.
   struct Counts {

@@ -181,10 +181,10 @@ void Executor::miss(std::string_view name, bool pattern) {
   parts_->channels.disconnect_audience(pattern ? kChannelPattern : kPlainChannel, name, false);
 }
 
-void Executor::miss_all(Lanes lanes) {
+void Executor::miss_all(messaging::Spread spread, Lanes lanes) {
   for (const ChannelKind kind : {kPlainChannel, kChannelPattern}) {
     for (const auto& [name, subscribers] : parts_->channels.all(kind)) {
-      if ((messaging::lanes_of(name, kind == kChannelPattern) & lanes) != 0)
+      if ((messaging::lanes_of(spread, name, kind == kChannelPattern) & lanes) != 0)
         parts_->channels.disconnect(subscribers, true);
     }
   }

@@ -14,7 +14,6 @@
 namespace quorate::commands {
 
 using messaging::kAllLanes;
-using messaging::lane_of;
 using messaging::slot_of_hub;
 using messaging::Turn;
 using Lanes = messaging::LaneSet;
@@ -80,7 +79,7 @@ struct Message {
   Instant made_at{};
   Turn turn;
   // The messages that it must follow, if its gateway has sent a trail. Its reply then names it.
-  std::optional<std::vector<messaging::PostId>> after;
+  std::optional<messaging::Trail> after;
   // Host::route gives a classic message one of these. Either its shard keeps it, or its reply waits for its
   // hub.
   messaging::Ledger::Arrival kept = 0;

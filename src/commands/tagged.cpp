@@ -92,7 +92,7 @@ void cancel_fenced(Executor::Parts& parts, const Session& session, const Prepare
 void order_messages(const Expectation& expected, std::span<Message> messages) {
   for (Message& message : messages) {
     message.turn = expected.turn;
-    if (expected.trail) message.after = expected.trail->in(lane_of(message.channel));
+    message.after = expected.trail;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "messaging/exchange.h"
 
 #include "base/overloaded.h"
+#include "base/testing.h"
 
 namespace quorate::messaging {
 
@@ -21,8 +22,30 @@ Exchange::Exchange(Host& host, const Ledger& ledger, std::uint64_t seed, HubLimi
 
 void Exchange::follow_map(const Map& map, Instant now) {
   down_ = map.down;
+  if (map.spread != spread_) change_spread(map.spread);
   restart(wires_.follow_map(map.self, map.hubs), false, now);
   for (Lane lane = 0; lane < kLanes; ++lane) listeners_[lane].set_hub_down(has_lane(map.down, lane));
+}
+
+// Nodes hear of a new level at different moments, and the lanes of the two levels do not meet (P5).
+void Exchange::change_spread(Spread spread) {
+  spread_ = spread;
+  told_through_ = {};
+  std::map<Listener::Name, std::size_t> names;
+  for (Listener& listener : listeners_) names.merge(listener.give_up_names());
+  for (const auto& [name, subscribers] : names) {
+    want(name.second, name.first, subscribers, {});
+    if (!QUORATE_BROKEN("P5_close")) host_.miss(name.second, name.first);
+  }
+}
+
+// Another lane's messages come from nodes that had not heard of the level, and reach nobody who has (P5).
+void Exchange::tell_of_stray_messages(Lane lane, Instant now) {
+  if (spread_ != Spread::kCommon || lane == kCommonLane || QUORATE_BROKEN("P5_stray") ||
+      QUORATE_BROKEN("P8_one_lane"))
+    return;
+  const Place end = ledger_.log(lane).end();
+  if (std::exchange(told_through_[lane], end) != end) tell_of_loss(now);
 }
 
 void Exchange::lead(const Shard& shard, Instant now) {
@@ -37,8 +60,10 @@ void Exchange::lead(const Shard& shard, Instant now) {
       hub->resign();
       hub.reset();
     }
-    if (serves && !hub)
-      hub.emplace(Hub::Parts{host_, wires_, rounds_, ledger_.log(lane), limits_}, lane, shard.epoch, now);
+    if (!serves || hub) continue;
+    const LaneLog& log = ledger_.log(lane);
+    hub.emplace(Hub::Parts{host_, wires_, rounds_, log, limits_}, lane, shard.epoch, now);
+    told_through_[lane] = log.bytes() == 0 ? log.end() : Place();
   }
 }
 
@@ -67,7 +92,10 @@ void Exchange::received(LinkId link, std::string_view bytes, Instant now) {
   stirred_ = true;
   const std::optional<Frame> frame = decoded<Frame>(bytes);
   if (!frame) return;
-  take_as_hub(link, *frame, now);
+  // A listener that has not heard of the level must not take its lane's heartbeats for a sign of life (P5).
+  const bool is_left =
+      spread_ == Spread::kCommon && frame->lane != kCommonLane && !QUORATE_BROKEN("P8_one_lane");
+  if (!is_left || std::holds_alternative<frame::Offer>(frame->body)) take_as_hub(link, *frame, now);
   if (wires_.leads_to_hub(link, frame->lane)) take_from_hub(*frame, now);
 }
 
@@ -103,7 +131,15 @@ void Exchange::take_from_hub(const Frame& frame, Instant now) {
                         },
                         [&](const frame::Started& started) { listener.take(started, now); },
                         [&](const frame::Noted& noted) { listener.take(noted, now); },
-                        [&](const frame::Delivery& delivery) { listener.take(delivery, now); },
+                        [&](const frame::Delivery& delivery) {
+                          // Its publisher's earlier messages may be in a lane that is read later (P5).
+                          const std::optional<Post> post =
+                              spread_ == Spread::kByChannel ? decoded<Post>(delivery.post) : std::nullopt;
+                          if (post && post->spread != spread_) {
+                            for (Listener& each : listeners_) each.close_subscribers();
+                          }
+                          listener.take(delivery, now);
+                        },
                         [&](const frame::Heartbeat& heartbeat) { listener.take(heartbeat, now); },
                         [](const auto& /*for_a_hub*/) {}},
              frame.body);
@@ -116,9 +152,12 @@ Instant Exchange::work(Instant now) {
     for (const std::string& frame : wires_.take_own()) received(Wires::kSelf, frame, now);
     due_ = outbox_.tick(now);
     for (Lane lane = 0; lane < kLanes; ++lane) {
-      due_ = std::min({due_, publishers_[lane].tick(now), listeners_[lane].tick(now)});
-      if (hubs_[lane]) due_ = std::min(due_, hubs_[lane]->tick(now));
+      if (!hubs_[lane]) continue;
+      due_ = std::min(due_, hubs_[lane]->tick(now));
+      tell_of_stray_messages(lane, now);
     }
+    for (Lane lane = 0; lane < kLanes; ++lane)
+      due_ = std::min({due_, publishers_[lane].tick(now), listeners_[lane].tick(now)});
   } while (wires_.has_own());
   stirred_ = false;
   rounds_.begin();
@@ -128,8 +167,8 @@ Instant Exchange::work(Instant now) {
 void Exchange::publish(std::string_view channel, std::string_view text, Turn turn, Ticket ticket,
                        Instant made_at, Instant now) {
   stirred_ = true;
-  publishers_[lane_of(channel)].add(mark(), {{}, Post::Kind::kPlain, channel, text, turn}, ticket, made_at,
-                                    now);
+  publishers_[lane_of(channel)].add(
+      mark(), {.channel = channel, .text = text, .turn = turn, .spread = spread_}, ticket, made_at, now);
 }
 
 Duration Exchange::stalled_for(Lane lane, Instant now) const {
@@ -141,9 +180,11 @@ bool Exchange::is_full(Lane lane, Instant now) const {
   return publishers_[lane].bytes() > (stalled ? limits_.stalled_bytes : limits_.waiting_bytes);
 }
 
-Ledger::Arrival Exchange::keep(Slot slot, Post post, Instant now) {
-  const Lane lane = lane_of(post.channel);
-  return is_full(lane, now) ? outbox_.give_up(slot, post.channel, publishers_[lane].notices_offered())
+Ledger::Arrival Exchange::keep(Slot slot, Post post, const Trail& after, Instant now) {
+  post.spread = spread_;
+  const Lane lane = post.lane();
+  post.after = after.in(lane);
+  return is_full(lane, now) ? outbox_.give_up(slot, post, publishers_[lane].notices_offered())
                             : outbox_.keep(slot, std::move(post));
 }
 
@@ -158,7 +199,8 @@ void Exchange::doubt_kept() {
   outbox_.doubt();
 }
 
-void Exchange::tell_of_loss(LaneSet lanes, Instant now) {
+void Exchange::tell_of_loss(Instant now) {
+  const LaneSet lanes = lanes_of(spread_, "*", true);
   stirred_ = true;
   for (Lane lane = 0; lane < kLanes; ++lane) {
     if (has_lane(lanes, lane)) publishers_[lane].add(mark(), {.kind = Post::Kind::kLoss}, {}, now, now);
@@ -167,7 +209,7 @@ void Exchange::tell_of_loss(LaneSet lanes, Instant now) {
 
 std::size_t Exchange::want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket) {
   stirred_ = true;
-  const LaneSet lanes = lanes_of(name, pattern);
+  const LaneSet lanes = lanes_of(spread_, name, pattern);
   std::size_t waits = 0;
   for (Lane lane = 0; lane < kLanes; ++lane)
     waits += has_lane(lanes, lane) && listeners_[lane].want(name, pattern, subscribers, ticket) ? 1 : 0;

@@ -16,6 +16,7 @@ class Exchange {
     Address self;
     Wires::Hubs hubs;
     LaneSet down = 0;  // Those whose hubs' shards are known to confirm nothing.
+    Spread spread = Spread::kCommon;
   };
   // The shard that this node leads. The default is none.
   struct Shard {
@@ -49,14 +50,16 @@ class Exchange {
   // settled, since an heir could send this message before those.
   // A write never fails for its hub's sake, so if the lane is full its message is given up for a notice of
   // loss.
-  Ledger::Arrival keep(Slot slot, Post post, Instant now);
+  Ledger::Arrival keep(Slot slot, Post post, const Trail& after, Instant now);
   void release_kept(Ledger::Arrival through, Instant made_at, Instant now);
   void doubt_kept();
-  // Closes all of these lanes' subscribers, on every node.
-  void tell_of_loss(LaneSet lanes, Instant now);
+  // Closes all subscribers, on every node.
+  void tell_of_loss(Instant now);
   // A name now has this many subscribers here. Returns how often the ticket will be settled.
   std::size_t want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket);
 
+  Spread spread() const { return spread_; }
+  Lane lane_of(std::string_view channel) const { return messaging::lane_of(spread_, channel); }
   // For how long this node's messages have waited for the lane's hub in vain. Duration::max() if it is down.
   Duration stalled_for(Lane lane, Instant now) const;
   bool is_full(Lane lane, Instant now) const;
@@ -77,6 +80,8 @@ class Exchange {
   void take_as_hub(LinkId link, const Frame& frame, Instant now);
   void take_from_hub(const Frame& frame, Instant now);
   void restart(LaneSet lanes, bool failed, Instant now);
+  void change_spread(Spread spread);
+  void tell_of_stray_messages(Lane lane, Instant now);
 
   Host& host_;
   const Ledger& ledger_;
@@ -87,6 +92,8 @@ class Exchange {
   Instant now_;
   Tenure tenure_;
   LaneSet down_ = 0;
+  Spread spread_ = Spread::kCommon;
+  std::array<Place, kLanes> told_through_;  // By tell_of_stray_messages().
   Outbox outbox_;
   std::vector<Publisher> publishers_;
   std::vector<Listener> listeners_;

@@ -89,9 +89,8 @@ void Ledger::name_in(Trail& reply, Arrival arrival) const {
   const auto kept = kept_.find(arrival);
   if (kept == kept_.end()) return;
   const Post post = read_post(kept->second.post);
-  const Lane lane = lane_of(post.channel);
-  reply.add(lane, post.id);
-  if (!post.is_loss()) reply.superseded |= 1 << lane;
+  reply.add(post.lane(), post.id);
+  if (!post.is_loss()) reply.superseded |= post.spread == Spread::kCommon ? kAllLanes : 1 << post.lane();
 }
 
 Trail Ledger::trail_of_all() const {
@@ -99,7 +98,7 @@ Trail Ledger::trail_of_all() const {
   for (auto next = arrivals_.begin(); next != arrivals_.end() && !QUORATE_BROKEN("P6_repeat");) {
     next = arrivals_.upper_bound({next->first.origin, UINT64_MAX});
     const auto& [id, arrival] = *std::prev(next);
-    trail.add(lane_of(read_post(kept_.at(arrival).post).channel), id);
+    trail.add(read_post(kept_.at(arrival).post).lane(), id);
   }
   return trail;
 }

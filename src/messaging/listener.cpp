@@ -17,9 +17,17 @@ bool Listener::want(std::string_view name, bool pattern, std::size_t subscribers
   if (subscribers == 0) wanted_.erase(key), unnoted_.erase(key);
   if (state_ != State::kApart) wires_.send_to_hub(lane_, frame::Want{name, pattern, subscribers, serial});
   const auto unnoted = unnoted_.find(key);
-  if (subscribers <= before || unnoted == unnoted_.end()) return false;
+  if (subscribers <= before || unnoted == unnoted_.end() || ticket.reply == 0) return false;
   waiting_.emplace_back(unnoted->second.serial, ticket);
   return true;
+}
+
+std::map<Listener::Name, std::size_t> Listener::give_up_names() {
+  stop_waiting();
+  unnoted_.clear();
+  detector_.reset();
+  if (std::exchange(state_, State::kApart) != State::kApart) wires_.send_to_hub(lane_, frame::Leave{});
+  return std::exchange(wanted_, {});
 }
 
 void Listener::set_role(std::optional<ShardId> leads) {

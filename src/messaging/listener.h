@@ -24,6 +24,9 @@ class Listener {
 
   // Returns whether the subscriptions to this name wait for the hub. If so, the ticket is settled later.
   bool want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket);
+  using Name = std::pair<bool, std::string>;  // True for a pattern.
+  // For a change of spread. It confirms those who wait, and returns all names with their subscribers.
+  std::map<Name, std::size_t> give_up_names();
   void set_role(std::optional<ShardId> leads);
   // While the hub's shard is known to be down, its silence hides nothing, and nobody waits for it.
   void set_hub_down(bool down) { hub_down_ = down; }
@@ -34,6 +37,7 @@ class Listener {
   void take(const frame::Heartbeat& heartbeat, Instant now);
   // The lane has another hub, or its link or hub has failed.
   void restart(bool failed, Instant now);
+  void close_subscribers();
   // Returns when it is next due.
   Instant tick(Instant now);
 
@@ -47,7 +51,6 @@ class Listener {
   Place covered(std::string_view name, bool pattern) const;
 
  private:
-  using Name = std::pair<bool, std::string>;  // True for a pattern.
   enum class State : std::uint8_t { kApart, kStarting, kListening };
   struct Unnoted {
     Serial serial;
@@ -61,7 +64,6 @@ class Listener {
   Instant deaf_at() const;
   void note(const frame::Noted& noted);
   void stop_waiting();
-  void close_subscribers();
 
   Host& host_;
   Wires& wires_;

@@ -20,22 +20,23 @@ void Outbox::lead(Tenure tenure, const SlotSet& slots) {
 }
 
 Ledger::Arrival Outbox::keep(Slot slot, Post post) {
-  notices_[lane_of(post.channel)].reset();
+  notices_[post.lane()].reset();
   post.kind = Post::Kind::kKept;
   return write(slot, std::move(post));
 }
 
-Ledger::Arrival Outbox::give_up(Slot slot, std::string_view channel, std::uint64_t notices_offered) {
+Ledger::Arrival Outbox::give_up(Slot slot, const Post& post, std::uint64_t notices_offered) {
   QUORATE_PROBE("kept_message_given_up");
   if (QUORATE_BROKEN("P3_notice")) return ledger_.last_arrival();
-  std::optional<Notice>& notice = notices_[lane_of(channel)];
+  std::optional<Notice>& notice = notices_[post.lane()];
   if (!notice || notice->notices_offered != notices_offered || !host_.is_open(notice->slot, false))
-    notice = {write(slot, {{}, Post::Kind::kKeptLoss, channel}), slot, notices_offered};
+    notice = {write(slot, {.kind = Post::Kind::kKeptLoss, .channel = post.channel, .spread = post.spread}),
+              slot, notices_offered};
   return notice->arrival;
 }
 
 Ledger::Arrival Outbox::write(Slot slot, Post post) {
-  const Lane lane = lane_of(post.channel);
+  const Lane lane = post.lane();
   if (last_ids_[lane].number++ == 0) post.follows = last_untaken_[lane];
   post.id = last_ids_[lane];
   host_.write(slot, change::Keep{encoded(post)});
@@ -49,7 +50,7 @@ void Outbox::release(Ledger::Arrival through, Instant made_at, Instant now) {
   for (auto next = all.upper_bound(released_); next != all.end() && next->first <= through; ++next) {
     if (!slots_.contains(next->second.slot)) continue;
     const Post post = read_post(next->second.post);
-    const Lane lane = lane_of(post.channel);
+    const Lane lane = post.lane();
     if (post.id.origin == last_ids_[lane].origin) last_untaken_[lane] = post.id;
     pass_on_(lane, next->second.post, next->first == through ? made_at : now);
   }

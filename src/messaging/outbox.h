@@ -23,7 +23,7 @@ class Outbox {
   Ledger::Arrival keep(Slot slot, Post post);
   // The same for a message that there is no room for. A notice of loss is kept instead, and serves for all
   // such messages until it may have reached a hub: when `notices_offered` has changed, or its slot is moving.
-  Ledger::Arrival give_up(Slot slot, std::string_view channel, std::uint64_t notices_offered);
+  Ledger::Arrival give_up(Slot slot, const Post& post, std::uint64_t notices_offered);
   // That message is committed, and so are all before it.
   void release(Ledger::Arrival through, Instant made_at, Instant now);
   // Some messages may or may not be committed, so a round of its own has to show that.

@@ -7,22 +7,34 @@
 
 #include "base/codec.h"
 #include "base/slots.h"
+#include "base/testing.h"
 
 namespace quorate::messaging {
 
-// Each channel belongs to one lane, and every subscriber hears a lane's messages in the same order.
+// Every subscriber hears a lane's messages in the same order.
 using Lane = std::size_t;
 inline constexpr Lane kLanes = 8;
 using LaneSet = std::uint8_t;  // A bit for each.
 inline constexpr LaneSet kAllLanes = (1 << kLanes) - 1;
 
-inline Lane lane_of(std::string_view channel) { return key_slot(channel) % kLanes; }
 constexpr bool has_lane(LaneSet lanes, Lane lane) { return (lanes >> lane & 1) != 0; }
-inline LaneSet lanes_of(std::string_view name, bool pattern) {
-  return pattern ? kAllLanes : static_cast<LaneSet>(1 << lane_of(name));
+
+// All messages take one lane, since nothing orders two (P8).
+inline constexpr Lane kCommonLane = 0;
+// Protocol level 4 gives each channel one of the eight instead.
+enum class Spread : std::uint8_t { kByChannel, kCommon };
+
+inline Lane lane_of(Spread spread, std::string_view channel) {
+  return spread == Spread::kCommon && !QUORATE_BROKEN("P8_one_lane") ? kCommonLane
+                                                                     : key_slot(channel) % kLanes;
+}
+inline LaneSet lanes_of(Spread spread, std::string_view name, bool pattern) {
+  const bool in_all = pattern && (spread == Spread::kByChannel || QUORATE_BROKEN("P8_one_lane"));
+  return in_all ? kAllLanes : static_cast<LaneSet>(1 << lane_of(spread, name));
 }
 // The primary that serves this slot is the lane's hub.
 constexpr Slot slot_of_hub(Lane lane) { return static_cast<Slot>(lane * kSlotCount / kLanes); }
+inline constexpr Slot kHubSlot = slot_of_hub(kCommonLane);
 
 // Names an entry of a lane's log. The default comes before the first.
 struct Place {
@@ -70,7 +82,9 @@ struct Post {
   // hub is known to have that. A connection may have outlasted the tenure.
   PostId follows;
   std::vector<PostId> after;  // From the Trail of a gateway's client. A hub must have these first too.
+  Spread spread = Spread::kByChannel;
 
+  Lane lane() const { return lane_of(spread, channel); }
   bool is_loss() const { return kind == Kind::kLoss || kind == Kind::kKeptLoss; }
   // The message that a hub must have first. Its number is 0 if there is none.
   PostId predecessor() const {
@@ -78,7 +92,7 @@ struct Post {
            : id.number > 1                                ? PostId{id.origin, id.number - 1}
                                                           : follows;
   }
-  QUORATE_FIELDS(id, kind, channel, text, turn, follows, after)
+  QUORATE_FIELDS(id, kind, channel, text, turn, follows, after, spread)
 };
 
 // For bytes that have been decoded once before. The result points into them.

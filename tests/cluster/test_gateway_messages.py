@@ -23,10 +23,10 @@ def test_a_message_follows_its_connections_writes_and_shares_their_fate(make_clu
     cluster = make_cluster(replicas=0, node_timeout="60s")
     gateway, slow, hub = (
         cluster.add_gateway(hold_time=1, doubt_time=1),
-        cluster.primary(0),
         cluster.primary(1),
+        cluster.primary(0),
     )
-    written, channel = cluster.key(0), cluster.channel(hub=1, home=1)
+    written, channel = cluster.key(1), cluster.key(0)
     verb = "SPUBLISH" if way == "SPUBLISH" else "PUBLISH"
     commands = {
         "transaction": [("MULTI",), ("DEL", channel), (verb, channel, "changed"), ("EXEC",)],
@@ -80,15 +80,15 @@ def test_a_message_shares_the_fate_of_a_write_whose_error_found_its_tls_record_h
 
 def test_a_publishing_script_waits_for_the_one_before_it(make_cluster):
     cluster = make_cluster(replicas=0, node_timeout="60s")
-    keys, gateway = [cluster.key(shard) for shard in range(2)], cluster.add_gateway()
-    channel = cluster.channel(hub=1)
+    keys, gateway = [cluster.key(shard) for shard in (2, 1)], cluster.add_gateway()
+    channel = "news"
     script = f"return redis.call('Publish', '{channel}', ARGV[1])"
     with gateway.connect() as client, cluster.primary(1).connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", channel) and client.call("MGET", *keys) == [None, None]
-        cluster.primary(0).pause()
+        cluster.primary(2).pause()
         client.send(*(("EVAL", script, 1, key, key) for key in keys))
         assert gateway.call("EVAL", script, 1, keys[1], "first") == 1 and texts(subscriber, 1) == ["first"]
-        cluster.primary(0).resume()
+        cluster.primary(2).resume()
         assert sorted(texts(subscriber, 2)) == sorted(keys)
 
 

@@ -45,14 +45,12 @@ def test_a_subscriber_misses_nothing_while_its_node_is_frozen(make_cluster, comm
 def test_a_feed_that_joins_late_does_not_overtake_one_that_lags(make_cluster):
     cluster = make_cluster(node_timeout="60s")
     gateway = cluster.add_gateway()
+    channel, primary, publisher = cluster.key(1), cluster.primary(1), cluster.primary(2)
     with gateway.connect() as scout:
-        scout.call("SUBSCRIBE", "ready")
-        home = home_of(cluster, "SUBSCRIBE")
+        scout.call("SUBSCRIBE", channel)
         spare = wait_until(
-            lambda: [n for n in cluster.replicas(home) if n.call("PUBSUB", "NUMSUB", "ready")[1]]
+            lambda: [n for n in cluster.replicas(1) if n.call("PUBSUB", "NUMSUB", channel)[1]]
         )[0]
-    primary, publisher = cluster.primary(home), cluster.primary((home + 1) % 3)
-    channel = channel_with_hub_at((home + 1) % 3)
 
     def lag_for_under_a_second():
         with gateway.connect() as client:

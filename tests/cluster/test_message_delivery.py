@@ -126,8 +126,8 @@ def test_subscribers_stay_open_through_failovers_hand_overs_and_reshardings(make
 
 def test_replies_keep_their_order_when_writes_between_messages_are_left_in_doubt(make_cluster):
     cluster = make_cluster(shards=2, node_timeout="2s", evict_after="1s")
-    (primary, *replicas), key, channel = cluster.copies(0), cluster.key(0), cluster.channel(hub=1)
-    hub_replicas = cluster.replicas(1)
+    (primary, *replicas), key, channel = cluster.copies(1), cluster.key(1), "news"
+    hub_replicas = cluster.replicas(0)
     with primary.connect() as client, primary.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", channel) and client.call("SET", key, 0) == "OK"
         for node in replicas:
@@ -164,7 +164,7 @@ def test_a_dead_hub_refuses_plain_messages_and_no_write(make_cluster, megabytes)
     """A few of the writes' messages wait for its return. Beyond those, their subscribers are closed."""
     cluster = make_cluster(replicas=0)
     hub, origin, key = cluster.primary(0), cluster.primary(1), cluster.key(1)
-    channel, healthy = cluster.channel(hub=0), cluster.channel(hub=2)
+    channel, healthy = "news", cluster.key(1)
     gateway = cluster.add_gateway(hold_time=1)
     with cluster.primary(2).connect() as subscriber, origin.connect() as client:
         assert subscriber.call("SUBSCRIBE", channel)
@@ -172,9 +172,9 @@ def test_a_dead_hub_refuses_plain_messages_and_no_write(make_cluster, megabytes)
         wait_until(lambda: all("fail" in n.call("CLUSTER", "NODES") for n in cluster.awake()), "the news")
         for server in origin, gateway:
             assert server.call("PUBLISH", channel, "refused").code == "TRYAGAIN"
-            assert server.call("PUBLISH", healthy, "unharmed") == 0
+            assert server.call("SPUBLISH", healthy, "unharmed") == 0
         with gateway.connect(timeout=10) as other:
-            assert other.pipeline([("PUBLISH", channel, 1), ("PUBLISH", healthy, 1)] * 50)[1::2] == [0] * 50
+            assert other.pipeline([("PUBLISH", channel, 1), ("SPUBLISH", healthy, 1)] * 50)[1::2] == [0] * 50
         script = "redis.call('PUBLISH', ARGV[1], ARGV[2]) return redis.call('INCR', KEYS[1])"
         before = origin.heap()
         for n in range(megabytes):
@@ -188,7 +188,7 @@ def test_a_dead_hub_refuses_plain_messages_and_no_write(make_cluster, megabytes)
 
 def test_transactions_that_only_publish_cannot_fill_a_node_while_their_hub_is_dead(make_cluster):
     cluster = make_cluster(replicas=0)
-    origin, channel = cluster.primary(1), cluster.channel(hub=0)
+    origin, channel = cluster.primary(1), "news"
     cluster.primary(0).kill()
     wait_until(lambda: "TRYAGAIN" in str(origin.call("PUBLISH", channel, "refused")), "the hub to be missed")
     before = origin.heap()
@@ -219,7 +219,7 @@ def test_a_recovery_that_gives_up_a_kept_message_closes_its_subscribers(network,
 
 def test_a_shard_that_goes_down_with_a_kept_message_closes_its_subscribers(network, make_cluster):
     cluster = make_cluster(replicas=0)
-    hub, origin, channel = cluster.primary(0), cluster.primary(1), cluster.channel(hub=0, home=2)
+    hub, origin, channel = cluster.primary(0), cluster.primary(1), cluster.key(2)
     with hub.connect() as direct, cluster.add_gateway().connect() as indirect, origin.connect() as client:
         assert direct.call("SUBSCRIBE", channel) and indirect.call("SUBSCRIBE", channel)
         publish_with(client, cluster.key(1), channel, 0)

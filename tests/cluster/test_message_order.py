@@ -12,7 +12,7 @@ from harness import key_slot, wait_until
 from harness.network import add_rules, drop_packets, private_network
 from test_links import dialled_ports
 
-CHANNEL = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)  # Its hub is in shard 0.
+CHANNEL = "news"  # The hub is in shard 0.
 LIBRARY = """#!lua name=news
 redis.register_function('announce', function(keys, args) return redis.call('PUBLISH', args[1], args[2]) end)"""
 
@@ -59,6 +59,18 @@ def test_messages_from_several_shards_keep_their_order_while_their_hub_fails(clu
                     assert texts(subscriber, 1) == [str(n)]
                 whole += 1
         assert whole > 0
+
+
+@pytest.mark.parametrize("where", ["primary", "replica"])
+def test_one_connections_messages_keep_their_order_across_channels(cluster, where):
+    channels, count = ["created", "paid", "shipped", "closed"], 2000
+    server = cluster.primary(2) if where == "primary" else cluster.replicas(2)[0]
+    with cluster.primary(1).connect() as publisher, server.connect() as subscriber:
+        subscriber.send(("SUBSCRIBE", *channels[:3]), ("PSUBSCRIBE", "clo*"))
+        assert texts(subscriber, 4) == [1, 2, 3, 4]
+        for first in range(0, count, 20):
+            publisher.pipeline([("PUBLISH", channels[n % 4], n) for n in range(first, first + 20)])
+        assert texts(subscriber, count) == [str(n) for n in range(count)]
 
 
 def publish_with(client, key, channel, text):
@@ -200,7 +212,7 @@ def test_a_node_that_is_late_to_a_new_hub_resumes_or_closes_its_subscribers(netw
     hub, publisher, bus = cluster.primary(0), cluster.primary(1), late.port + 10000
     with late.connect() as missing, late.connect() as quiet, publisher.connect() as client:
         assert missing.call("SUBSCRIBE", CHANNEL)
-        assert quiet.call("SUBSCRIBE", cluster.channel(hub=2) if behind else f"{{{CHANNEL}}}quiet")
+        assert quiet.call("SUBSCRIBE", "quiet")
         drop_packets(f"udp dport {bus}", f"udp sport {bus}")
         hub.kill()
         cluster.wait_for_heir(0, hub)
@@ -210,7 +222,8 @@ def test_a_node_that_is_late_to_a_new_hub_resumes_or_closes_its_subscribers(netw
         heal()
         with pytest.raises(ConnectionError) if behind else contextlib.nullcontext():
             assert texts(missing, 1) == ["missed"]
-        assert quiet.call("PING") == ["pong", ""]
+        with pytest.raises(ConnectionError) if behind else contextlib.nullcontext():
+            assert quiet.call("PING") == ["pong", ""]
 
 
 def test_publish_through_a_gateway_counts_the_subscribers_at_every_primary(cluster):

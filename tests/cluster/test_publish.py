@@ -21,7 +21,7 @@ def test_messages_reach_subscribers_on_every_node_once_and_in_order(cluster):
 
 def test_nodes_with_no_subscriber_are_spared_unless_they_hold_the_hubs_shard(cluster):
     received = lambda: {node: int(node.info()["total_net_repl_input_bytes"]) for node in cluster.nodes}  # noqa: E731
-    publisher, listening, channel = cluster.replicas(2)[1], cluster.replicas(1)[0], cluster.channel(hub=0)
+    publisher, listening, channel = cluster.replicas(2)[1], cluster.replicas(1)[0], "news"
     with listening.connect() as listener, cluster.replicas(2)[0].connect() as bystander:
         listener.call("SUBSCRIBE", channel)
         bystander.call("SUBSCRIBE", f"{{{channel}}}weather")

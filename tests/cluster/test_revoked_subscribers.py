@@ -59,8 +59,8 @@ def test_messages_that_wait_for_a_comparison_keep_their_place_among_replies(make
 def test_a_comparison_that_outlasts_its_lease_releases_the_messages_before_it(network, make_cluster, folder):
     cluster = make_cluster(shards=2, replicas=1, node_timeout="60s", evict_after="60s")
     define(cluster, folder, "app")
-    node, channel = cluster.replicas(0)[0], cluster.channel(hub=1)
-    hub = cluster.primary(1)
+    node, channel = cluster.replicas(1)[0], "news"
+    hub = cluster.primary(0)
     others = [other for other in cluster.nodes if other is not node]
     with connect_as(node, "app") as subscriber, connect_as(node, "app") as app, hub.connect() as client:
         assert subscriber.call("SUBSCRIBE", channel)

@@ -56,12 +56,7 @@ def test_replies_that_are_off_stay_off_until_reset(make_cluster):
 
 def test_messages_wait_for_the_writes_before_them(make_cluster):
     cluster = make_cluster(shards=2, hold_time="60s", **PATIENT)
-    primary, replica, key, channel = (
-        cluster.primary(0),
-        cluster.replicas(0)[0],
-        cluster.key(0),
-        cluster.channel(hub=1),
-    )
+    primary, replica, key, channel = cluster.primary(1), cluster.replicas(1)[0], cluster.key(1), "news"
     with primary.connect() as subscriber, primary.connect() as script, primary.connect() as pipeline:
         subscriber.call("SUBSCRIBE", channel)
         replica.pause()

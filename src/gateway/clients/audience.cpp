@@ -16,7 +16,10 @@ std::string_view text_in(std::string_view bulk) {
 
 Command* ask_for_audience(const Call& call, std::string_view channel) {
   const ShardMap& map = call.parts.map;
-  const ShardIndex hub = map.owner(commands::slot_of_hub(commands::lane_of(channel)));
+  const ShardIndex hub = map.owner(commands::slot_of_hub(
+      messaging::lane_of(call.parts.dialler.level < kFifthProtocolLevel ? messaging::Spread::kByChannel
+                                                                        : messaging::Spread::kCommon,
+                         channel)));
   if (map.active().size() < 2 || call.shard() == kNoShard || hub == kNoShard ||
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return nullptr;

@@ -40,8 +40,9 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   Placement& placement = placed->second;
   const auto [id, age_micros] = take_trailer(elements, count);
   const Instant now = dialler_.host.now();
-  const Message message{id, dialler_.real_time() - Duration(age_micros), commands::lane_of(channel),
-                        count - 1, std::hash<std::string_view>()(channel)};
+  const Message message{id, dialler_.real_time() - Duration(age_micros),
+                        messaging::lane_of(messaging::Spread::kByChannel, channel), count - 1,
+                        std::hash<std::string_view>()(channel)};
   if (messaging::has_lane(placement.joined, message.lane) || QUORATE_BROKEN("P2_feed_joins")) {
     deliver(entry, message, elements);
   } else {

@@ -57,7 +57,8 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
   entry->second.awaits_spares_until = now + kWaitForSpares;
   entry->second.since = dialler_.real_time();
   if (kind == ChannelKind::kPlain || kind == ChannelKind::kPattern)
-    entry->second.lanes = messaging::lanes_of(name, kind == ChannelKind::kPattern);
+    entry->second.lanes =
+        messaging::lanes_of(messaging::Spread::kByChannel, name, kind == ChannelKind::kPattern);
   due_ = std::min(due_, deadline_);
   if (kind == ChannelKind::kEvents) share_lookout();
   place(entry->first, entry->second, now);

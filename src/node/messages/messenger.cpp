@@ -38,14 +38,15 @@ void Messenger::update(const cluster::Routing& routing) {
 }
 
 void Messenger::close_for_losses(Instant now) {
-  if (now >= shard_losses_.due()) parts_.executor.miss_all(shard_losses_.take_lost_lanes(now));
+  if (now >= shard_losses_.due())
+    parts_.executor.miss_all(exchange_.spread(), shard_losses_.take_lost_lanes(now));
 }
 
 // Messages are not copied to a standby, so a cluster that is no longer the source has none of those that its
 // subscribers wait for. A spare may be late to learn its role, and so the primaries tell of a loss.
 void Messenger::close_subscribers(Instant now) {
   parts_.executor.parts().channels.disconnect_all();
-  if (in_cluster_ && parts_.replica.leading()) exchange_.tell_of_loss(messaging::kAllLanes, now);
+  if (in_cluster_ && parts_.replica.leading()) exchange_.tell_of_loss(now);
 }
 
 // While it has no hubs, the Exchange confirms subscriptions at once, and closes them later if they have
@@ -62,7 +63,14 @@ void Messenger::follow_map(Instant now) {
     if (shard->state == cluster::Routing::Shard::State::kDown && !routing.isolated && !routing.too_few_voters)
       map.down |= 1 << lane;
   }
+  if (in_cluster_ && routing.level < kFifthProtocolLevel) map.spread = messaging::Spread::kByChannel;
+  const bool changes = map.spread != exchange_.spread();
+  // A gateway of 0.3.1 must not compare places in the lanes of two levels.
+  if (changes) parts_.executor.miss_all(map.spread, messaging::kAllLanes);
   exchange_.follow_map(map, now);
+  // What it published while it waited to join a cluster of level 4 has taken the wrong lane.
+  if (changes && map.spread == messaging::Spread::kByChannel && exchange_.has_own_messages())
+    exchange_.tell_of_loss(now);
 }
 
 // A new primary's ledger is whole once its gate has been open.
@@ -114,7 +122,7 @@ bool Messenger::uses_exchange() const { return in_cluster_ || !parts_.settings.j
 // kept as theirs are, but only for as long as a direct one would wait.
 bool Messenger::is_backed_up(std::string_view channel, commands::Publishing publishing) const {
   if (publishing == commands::Publishing::kInside) return false;
-  const Lane lane = messaging::lane_of(channel);
+  const Lane lane = exchange_.lane_of(channel);
   const Instant now = os::now();
   const Duration stalled = exchange_.stalled_for(lane, now);
   return exchange_.is_full(lane, now) || stalled == Duration::max() ||
@@ -137,13 +145,12 @@ std::string_view Messenger::route(std::span<Message> messages, std::string_view 
   const std::optional<Slot> slot = led_ ? slot_for_messages(entries) : std::nullopt;
   for (Message& message : messages | std::views::filter(is_classic)) {
     if (slot) {
-      messaging::Post post{.channel = message.channel, .text = message.text, .turn = message.turn};
-      if (message.after) post.after = *message.after;
-      message.kept = exchange_.keep(*slot, std::move(post), os::now());
+      const messaging::Post post{.channel = message.channel, .text = message.text, .turn = message.turn};
+      message.kept = exchange_.keep(*slot, post, message.after.value_or(messaging::Trail()), os::now());
     } else {
       // A script or transaction was let past a full lane in case it would write. Its reply tells of the
       // doubt.
-      message.dropped = exchange_.is_full(messaging::lane_of(message.channel), os::now());
+      message.dropped = exchange_.is_full(exchange_.lane_of(message.channel), os::now());
       message.ticket = parts_.dispatcher.ticket();
       parts_.dispatcher.await_hubs(1, message.bytes());
     }
@@ -165,7 +172,7 @@ bool Messenger::pass_to_hub(const Message& message, bool may_leave) {
         ? exchange_.publish(message.channel, message.text, message.turn, message.ticket, message.made_at, now)
         : settle(message.ticket, false);
   } else if (in_cluster_) {  // It was made before this node had a cluster.
-    exchange_.tell_of_loss(messaging::lanes_of(message.channel, false), now);
+    exchange_.tell_of_loss(now);
   } else {
     return false;
   }
@@ -195,7 +202,7 @@ void Messenger::interest(std::string_view name, bool pattern, std::size_t subscr
 }
 
 bool Messenger::hears(std::string_view name, bool pattern, std::string_view channel) const {
-  return exchange_.listener(messaging::lane_of(channel)).is_noted(name, pattern);
+  return exchange_.listener(exchange_.lane_of(channel)).is_noted(name, pattern);
 }
 
 bool Messenger::matches(std::string_view pattern, std::string_view channel) const {
@@ -203,22 +210,22 @@ bool Messenger::matches(std::string_view pattern, std::string_view channel) cons
 }
 
 void Messenger::deliver(const messaging::Post& post, messaging::Place place, Instant made_at) {
-  parts_.executor.deliver(post.channel, post.text,
-                          commands::MessageId::at(place, messaging::lane_of(post.channel), post.turn),
+  parts_.executor.deliver(post.channel, post.text, commands::MessageId::at(place, post.lane(), post.turn),
                           made_at);
 }
 
 std::uint64_t Messenger::unheard(commands::Lanes lanes, std::uint64_t mark) {
   mark = std::min(mark != 0 ? mark : UINT64_MAX, exchange_.mark());
-  return exchange_.catch_up(lanes, mark) ? 0 : mark;
+  return exchange_.catch_up(lanes | 1 << messaging::kCommonLane, mark) ? 0 : mark;
 }
 
 // It also asks the hubs for heartbeats, so that the next answer is later.
 commands::Places Messenger::covered(std::string_view name, bool pattern) {
-  exchange_.catch_up(messaging::lanes_of(name, pattern), exchange_.mark());
+  exchange_.catch_up(messaging::lanes_of(exchange_.spread(), name, pattern), exchange_.mark());
   commands::Places places;
+  const bool common = exchange_.spread() == messaging::Spread::kCommon;
   for (Lane lane = 0; lane < messaging::kLanes; ++lane)
-    places[lane] = exchange_.listener(lane).covered(name, pattern);
+    places[lane] = exchange_.listener(common ? messaging::kCommonLane : lane).covered(name, pattern);
   return places;
 }
 

@@ -36,8 +36,7 @@ void Cluster::carry(const Node& origin, const std::string& channel, const std::s
   left_at_[text] = stage_.now();
   pass_on(origin.number, kNobody, [=, this] {
     const messaging::Place place{Epoch(1), messages_.size() + 1};
-    const auto known_as = messages_[text] =
-        commands::MessageId::at(place, commands::lane_of(channel), id.turn);
+    const auto known_as = messages_[text] = commands::MessageId::at(place, messaging::kCommonLane, id.turn);
     for (const auto& node : nodes_)
       pass_on(kNobody, node->number, [=, &to = *node] { to.deliver(channel, text, known_as); });
   });

@@ -216,7 +216,7 @@ void Node::confirm(std::size_t count) {
 
 void Node::deliver(std::string_view channel, std::string_view message, commands::MessageId id) {
   note_given(message, id);
-  if (id.has_place()) places_[commands::lane_of(channel)] = id.place();
+  if (id.has_place()) places_.fill(id.place());
   executor_.deliver(channel, message, id);
   serve();
 }

@@ -9,16 +9,19 @@ Address address_of(NodeNumber number) { return {"node", static_cast<std::uint16_
 
 }  // namespace
 
-Fleet::Fleet(Stage& stage, Judge& judge, unsigned nodes, unsigned shard_count, messaging::HubLimits limits)
+Fleet::Fleet(Stage& stage, Judge& judge, unsigned nodes, unsigned shard_count, messaging::HubLimits limits,
+             messaging::Spread spread)
     : stage(stage),
       judge(judge),
       limits(limits),
       cut_until_(nodes),
       no_news_until_(nodes),
       no_links_until_(nodes),
-      epoch_(shard_count) {
+      epoch_(shard_count),
+      spread_(spread) {
   for (NodeNumber number = 0; number < nodes; ++number)
     nodes_.push_back(std::make_unique<Node>(*this, number));
+  for (const auto& each : nodes_) each->exchange.follow_map({.spread = spread}, stage.now());
   for (unsigned i = 0; i < shard_count; ++i) {
     const SlotSet slots(i * kSlotCount / shard_count, (i + 1) * kSlotCount / shard_count - 1);
     tell_primary(shards.emplace_back(Shard{{ShardId(i), Tenure(i + 1), Epoch(i + 1), slots}, i}));
@@ -117,6 +120,7 @@ void Fleet::kill(NodeNumber number) {
 void Fleet::restart(NodeNumber number) {
   if (node(number).alive) return;
   dead_.push_back(std::exchange(nodes_[number], std::make_unique<Node>(*this, number)));
+  node(number).exchange.follow_map({.spread = spread_}, stage.now());
   tell(node(number));
 }
 
@@ -228,7 +232,7 @@ void Fleet::tell(Node& node) {
   stage.after(stage.any_scale(1ms, 200ms), [this, &node] {
     if (!node.alive) return;
     if (is_cut(node.number) || stage.now() < no_news_until_[node.number]) return tell(node);
-    messaging::Exchange::Map map{address_of(node.number)};
+    messaging::Exchange::Map map{.self = address_of(node.number), .spread = spread_};
     for (const Shard& shard : shards) {
       for (Lane lane = 0; lane < messaging::kLanes; ++lane) {
         if (shard.record.slots.contains(messaging::slot_of_hub(lane)))

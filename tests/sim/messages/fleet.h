@@ -102,7 +102,8 @@ class Node final : messaging::Host {
 
 class Fleet {
  public:
-  Fleet(Stage& stage, Judge& judge, unsigned nodes, unsigned shards, messaging::HubLimits limits);
+  Fleet(Stage& stage, Judge& judge, unsigned nodes, unsigned shards, messaging::HubLimits limits,
+        messaging::Spread spread);
 
   Node& node(NodeNumber number) { return *nodes_.at(number); }
   unsigned size() const { return nodes_.size(); }
@@ -127,6 +128,10 @@ class Fleet {
   void move(Shard& source, Shard& target, const SlotSet& slots);
   void stall_rounds(Shard& shard, Duration duration) const { shard.stalled_until = stage.now() + duration; }
   void leave_alone(Shard& shard, Duration duration);
+  void raise_level() {
+    spread_ = messaging::Spread::kCommon;
+    tell_all();
+  }
 
   // ---- For nodes ----
 
@@ -171,6 +176,7 @@ class Fleet {
   std::map<LinkId, Link> links_;
   LinkId last_link_;
   Epoch epoch_;
+  messaging::Spread spread_;
 };
 
 }  // namespace quorate::sim::messages

@@ -2,9 +2,10 @@
 
 namespace quorate::sim::messages {
 
-std::size_t Judge::publish(std::uint64_t publisher, const std::string& channel, bool of_write) {
-  const Message*& latest = latest_[{publisher, channel}];
-  latest = &messages_.emplace_back(Message{channel, stage_.now(), latest, of_write});
+std::size_t Judge::publish(std::uint64_t publisher, const std::string& channel, bool of_write,
+                           messaging::Spread spread) {
+  const Message*& latest = latest_[publisher];
+  latest = &messages_.emplace_back(Message{channel, stage_.now(), latest, of_write, spread});
   return messages_.size() - 1;
 }
 
@@ -19,6 +20,7 @@ void Judge::commit(Lane lane, const messaging::Post& post) {
   if (post.is_loss()) return logs_[lane].push_back(nullptr);
   Message& logged = message(post.text);
   logs_[lane].push_back(&logged);
+  logged.spread = post.spread;
   logged.logged_at = stage_.now();
   if (std::exchange(logged.logged, true))
     stage_.violate("a message is in the log twice", std::string(post.text));
@@ -26,7 +28,7 @@ void Judge::commit(Lane lane, const messaging::Post& post) {
 
 void Judge::hear(Subscriber& subscriber, const messaging::Post& post, messaging::Place place) {
   ++deliveries_;
-  const Lane lane = messaging::lane_of(post.channel);
+  const Lane lane = post.lane();
   const Message& heard = message(post.text);
   const auto& log = logs_[lane];
   const auto fail = [&](const char* kind) {
@@ -44,7 +46,11 @@ void Judge::hear(Subscriber& subscriber, const messaging::Post& post, messaging:
       return fail("a subscriber stayed open across a gap");
   }
   for (const Message* earlier = heard.previous; earlier != nullptr; earlier = earlier->previous) {
-    if (subscriber.heard.contains(earlier) || !subscriber.is_owed(*earlier)) break;
+    if (earlier->published_at <= subscriber.confirmed_at || subscriber.heard.contains(earlier)) break;
+    // Level 4 orders only one channel's messages.
+    const bool ordered = earlier->spread == heard.spread &&
+                         (heard.spread == messaging::Spread::kCommon || earlier->channel == heard.channel);
+    if (!ordered || !subscriber.wants(earlier->channel)) continue;
     if (earlier->confirmed) return fail("a message overtook its publisher's last");
   }
   last = place.number;

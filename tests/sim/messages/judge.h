@@ -20,8 +20,9 @@ inline bool matches(std::string_view pattern, std::string_view channel) {
 struct Message {
   std::string channel;
   Instant published_at;
-  const Message* previous;  // Its publisher's last on this channel.
+  const Message* previous;  // Its publisher's last, on any channel.
   bool of_write;
+  messaging::Spread spread;  // At its node, as it leaves.
   bool confirmed = false;
   bool doubted = false;
   bool write_committed = false;
@@ -51,7 +52,8 @@ class Judge {
   explicit Judge(Stage& stage) : stage_(stage) {}
 
   // Returns its text, which is its index.
-  std::size_t publish(std::uint64_t publisher, const std::string& channel, bool of_write);
+  std::size_t publish(std::uint64_t publisher, const std::string& channel, bool of_write,
+                      messaging::Spread spread);
   Message& message(std::string_view text) { return messages_.at(std::stoul(std::string(text))); }
   Message& message(std::size_t index) { return messages_.at(index); }
   void confirm(std::size_t index);
@@ -68,7 +70,7 @@ class Judge {
  private:
   Stage& stage_;
   std::deque<Message> messages_;
-  std::map<std::pair<std::uint64_t, std::string>, const Message*> latest_;
+  std::map<std::uint64_t, const Message*> latest_;
   std::array<std::vector<const Message*>, messaging::kLanes> logs_;  // Null for a notice of loss.
   std::size_t deliveries_ = 0;
 };

@@ -111,10 +111,8 @@ void Node::publish(std::size_t text, const std::string& channel) {
 
 void Node::publish_with_write(std::size_t text, const std::string& channel, Slot slot,
                               const messaging::Trail& trail, Answered answered) {
-  const auto arrival = exchange.keep(
-      slot,
-      {.channel = channel, .text = std::to_string(text), .after = trail.in(messaging::lane_of(channel))},
-      stage_.now());
+  const auto arrival =
+      exchange.keep(slot, {.channel = channel, .text = std::to_string(text)}, trail, stage_.now());
   messaging::Trail named;
   ledger.name_in(named, arrival);
   hold(true,
@@ -164,7 +162,7 @@ void Node::settle(messaging::Ticket ticket, bool succeeded) {
 }
 
 void Node::deliver(const messaging::Post& post, messaging::Place place, Instant made_at) {
-  const messaging::Listener& listener = exchange.listener(messaging::lane_of(post.channel));
+  const messaging::Listener& listener = exchange.listener(exchange.lane_of(post.channel));
   for (Subscriber* each : subscribers_) {
     if (each->open && each->wants(post.channel) && made_at >= each->since &&
         listener.is_noted(each->name, each->pattern))

@@ -16,8 +16,13 @@ class Trial {
       : stage(seed, detail),
         gentle_(seed % 4 == 0),
         cramped_(seed % 4 == 1),
-        fleet_{stage, judge, static_cast<unsigned>(5 + random_.below(2)),
-               static_cast<unsigned>(2 + random_.below(2)), limits()} {
+        rises_(seed % 8 == 2),
+        fleet_{stage,
+               judge,
+               static_cast<unsigned>(5 + random_.below(2)),
+               static_cast<unsigned>(2 + random_.below(2)),
+               limits(),
+               rises_ ? messaging::Spread::kByChannel : messaging::Spread::kCommon} {
     for (std::size_t count = 2 + random_.below(6); channels_.size() < count;)
       channels_.push_back(fmt::format("{}{}", stage.pick(std::array{"a", "b"}), random_.below(1000)));
     clients_.resize(2 + random_.below(5));
@@ -31,6 +36,7 @@ class Trial {
     repeat(kFaultsFor, 1ms, 1s, [this] { subscribe(); });
     repeat(kFaultsFor, gentle_ ? 1500ms : 5ms, 3s, [this] { gentle_ ? change() : harm(); });
     repeat(kFaultsFor + kSettleFor, 1s, 2s, [this] { check_awake(); });
+    if (rises_) stage.after(random_.between(1s, kFaultsFor), [this] { fleet_.raise_level(); });
     stage.run_to(Instant(kFaultsFor + kSettleFor));
     for (const Subscriber& subscriber : subscribers_) {
       if (!is_open(subscriber)) continue;
@@ -75,7 +81,7 @@ class Trial {
   }
 
   messaging::HubLimits limits_of_hubs() {
-    if (gentle_ || random_.chance(0.3)) return {};
+    if (gentle_ || rises_ || random_.chance(0.3)) return {};
     return {stage.any_scale(50ms, 10s), std::size_t{200} << random_.below(8),
             std::size_t{200} << random_.below(11)};
   }
@@ -110,7 +116,7 @@ class Trial {
         return judge.message(text).confirmed || judge.message(text).doubted;
       });
       const bool writes = client.unsettled.empty() && node.may_write(slot) && random_.chance(write_share_);
-      const std::size_t text = judge.publish(client.connection, channel, writes);
+      const std::size_t text = judge.publish(client.connection, channel, writes, node.exchange.spread());
       if (!writes) client.unsettled.push_back(text);
       stage.trace(Detail::kCommands, node.number, "publishes {} to {}{}", text, channel,
                   writes ? " with a write" : "");
@@ -136,7 +142,7 @@ class Trial {
       };
       if (!node.may_write(client.slot)) return answered(nullptr);
       if (client.unanswered) return node.repeat_write(*client.unanswered, answered);
-      client.unanswered = judge.publish(client.connection, channel, true);
+      client.unanswered = judge.publish(client.connection, channel, true, node.exchange.spread());
       stage.trace(Detail::kCommands, node.number, "publishes {} to {} for a gateway", *client.unanswered,
                   channel);
       node.publish_with_write(*client.unanswered, channel, client.slot, client.trail, answered);
@@ -261,6 +267,7 @@ class Trial {
   Random& random_ = stage.random;
   const bool gentle_;
   const bool cramped_;  // Nodes have little room for messages that wait.
+  const bool rises_;    // It begins at protocol level 4.
   const double write_share_ = stage.pick(std::array{0.3, 0.9, 1.0});
   Fleet fleet_;
   std::vector<std::string> channels_;

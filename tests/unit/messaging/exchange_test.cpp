@@ -42,7 +42,7 @@ class OneNode : public testing::Test, public Host {
     for (const Instant end = now + time; now < end; now += 1ms) exchange.tick(now);
   }
   void receive(const auto& body) {
-    exchange.received(kLink, encoded(Frame{lane_of(kChannel), body}), now);
+    exchange.received(kLink, encoded(Frame{kCommonLane, body}), now);
     run_for(3ms);
   }
 
