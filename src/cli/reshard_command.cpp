@@ -144,7 +144,6 @@ void follow(tools::Session& session, const Json& shards) {
 int reshard(const ReshardArguments& options) {
   tools::Session session = options.target.open();
   const Json status = session.refresh(kTimeToSpread);
-  session.require_second_level();
   const std::size_t shards_now = status.value("shards", Json::array()).size();
   const Json running = status.value("reshard", Json());
   if (!running.is_null() && (options.shards == 0 || running.at("shards") == options.shards)) {

@@ -32,12 +32,8 @@ std::string_view value_put_by(std::string_view operands) {
 // stays while any of them has it. Other scripts may be evicted at any time.
 class Translation {
  public:
-  Translation(Keyspace& data, const SlotSet& slots, bool keeps_variants, std::string& applied)
-      : data_(data),
-        slots_(slots),
-        keeps_variants_(keeps_variants),
-        applied_(applied),
-        done_(applied.size()) {}
+  Translation(Keyspace& data, const SlotSet& slots, std::string& applied)
+      : data_(data), slots_(slots), applied_(applied), done_(applied.size()) {}
 
   void take(std::string_view entries) {
     while (const std::optional<Entry> entry = take_entry(entries)) {
@@ -97,7 +93,6 @@ class Translation {
 
   template <typename Change>
   void change_variants(std::string_view key, Change change) {
-    if (!keeps_variants_) return;
     Variants variants = variants_of(data_.store(), key);
     change(variants);
     describe_variants(data_.store(), key, variants, applied_);
@@ -125,7 +120,6 @@ class Translation {
 
   Keyspace& data_;
   const SlotSet& slots_;
-  const bool keeps_variants_;
   std::string& applied_;
   std::size_t done_;  // How much of `applied_` the data has.
 };
@@ -150,14 +144,14 @@ std::vector<std::string> functions_in(const Store& store, const SlotSet& slots) 
 }
 
 bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entries, bool replace,
-                   bool keeps_variants, std::string& applied) {
+                   std::string& applied) {
   bool is_own = true;
   const auto check = [&](Slot slot, std::string_view, EffectCode, std::string_view) {
     is_own &= slot == kLibrarySlot || slots.contains(slot);
   };
   if (!visit_operands(entries, check) || !is_own) return false;
 
-  Translation translation(data, slots, keeps_variants, applied);
+  Translation translation(data, slots, applied);
   if (replace) {
     EntryWriter drops(applied);
     slots.for_each([&](Slot slot) {

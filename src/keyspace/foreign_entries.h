@@ -8,9 +8,8 @@ namespace quorate::keyspace {
 // Applies entries of `slots` and of their library, and appends what it has applied to `applied`. That has no
 // groups, and of the other shard's own tables only the holds on those slots. Returns false, with nothing
 // changed, if an entry is malformed or of another slot. With `replace`, it first empties the slots.
-// A primary of 0.3.0 would not keep Variants up to date, so none is stored without `keeps_variants`.
 bool apply_foreign(Keyspace& data, const SlotSet& slots, std::string_view entries, bool replace,
-                   bool keeps_variants, std::string& applied);
+                   std::string& applied);
 
 // Each function's name, a space, and the SHA-1 of its library's code. They are sorted. The SHA-1 is left out
 // if one of those slots has other code.

@@ -34,7 +34,7 @@ class Import final : public replication::LibraryImport {
     return libraries_in(source_, moved);
   }
 
-  void describe(const SlotSet& moved, bool fourth_level, std::string& entries) const override {
+  void describe(const SlotSet& moved, bool /*fourth_level*/, std::string& entries) const override {
     const bool follows = follows_a_source(source_, moved);
     const Holds before(library_value(target_, Holds::kKey)),
         after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);
@@ -57,8 +57,7 @@ class Import final : public replication::LibraryImport {
         describe_library_value(key, encoded(*users | moved), entries);
     });
 
-    // A primary of 0.3.0 would not keep Variants up to date.
-    if (fourth_level) keep_functions(moved, follows, entries);
+    keep_functions(moved, follows, entries);
 
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.

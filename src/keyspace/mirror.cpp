@@ -86,8 +86,7 @@ Mirror::Taken Mirror::apply(const feed::Batch& batch, std::string_view entries, 
                             const Address& sender) {
   // The feed goes on after the copy that was refused, until the halt ends this Mirror.
   if (!halting_.empty()) return Taken::kWell;
-  if (!keyspace::apply_foreign(data_, batch.slots, entries, replaces, keeps_variants_, group_))
-    return Taken::kUnreadable;
+  if (!keyspace::apply_foreign(data_, batch.slots, entries, replaces, group_)) return Taken::kUnreadable;
   unemptied_ = unemptied_ - batch.slots;
   if (!batch.cursor) return Taken::kWell;
   for (const auto& [some, before] : cursors_.of(batch.slots))

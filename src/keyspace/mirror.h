@@ -36,7 +36,6 @@ class Mirror {
 
   // The slots that have a place in the feed, and have not halted.
   std::vector<feed::Part> places() const;
-  void keep_variants(bool keeps) { keeps_variants_ = keeps; }  // As for apply_foreign().
   // A staged copy is applied as one group, so it may be no larger than one request's effects may now be.
   void set_room(std::size_t bytes) { room_ = bytes; }
   Taken take(const feed::Batch& batch, const Address& sender);
@@ -77,7 +76,6 @@ class Mirror {
   const Side own_;
   const SlotSet slots_;
   const Limits limits_;
-  bool keeps_variants_ = true;
   std::size_t room_ = SIZE_MAX;
 
   Cursors cursors_;

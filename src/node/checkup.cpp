@@ -34,7 +34,7 @@ std::string memory_risk(const Settings& settings) {
   if (settings.maxmemory == 0)
     return "has no maxmemory, so it may be killed when its machine's memory runs out; set it to auto";
   if (settings.automatic.contains("maxmemory") &&
-      settings.maxmemory > automatic_size(settings, "maxmemory", settings.memory_share))
+      settings.maxmemory > automatic_size("maxmemory", settings.memory_share))
     return "holds too much for its share of the machine's memory, so it keeps an earlier maxmemory, and the "
            "machine may run out; add shards with quorate reshard";
   if (settings.maxmemory > settings.memory_share)

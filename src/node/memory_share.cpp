@@ -21,7 +21,7 @@ constexpr std::uint64_t kFullPercent = 105;
 }  // namespace
 
 std::uint64_t MemoryShare::maxmemory_among(unsigned nodes) const {
-  return automatic_size(settings_, "maxmemory", memory_allowed(nodes));
+  return automatic_size("maxmemory", memory_allowed(nodes));
 }
 
 bool MemoryShare::recount_running(Instant now) {
@@ -44,10 +44,7 @@ bool MemoryShare::recount_running(Instant now) {
 
 bool MemoryShare::follow(const cluster::Routing& routing, bool leading, Instant now) {
   const bool recounted = recount_running(now);
-  const bool budgets = routing.level >= kThirdProtocolLevel;
-  const bool same_level = std::exchange(settings_.all_keep_budgets, budgets) == budgets;
-  if (!recounted && same_level && routing.nodes.size() == nodes_ && leading == leading_ && now < measure_at_)
-    return false;
+  if (!recounted && routing.nodes.size() == nodes_ && leading == leading_ && now < measure_at_) return false;
   nodes_ = routing.nodes.size();
   measure_at_ = now + kMeasureEvery;
   const unsigned sharers =

@@ -7,7 +7,6 @@
 #include "node/bus/bus.h"
 #include "node/checkup.h"
 #include "node/clients/dispatcher.h"
-#include "node/clients/slots_file.h"
 #include "node/command_host.h"
 #include "node/commands/topology.h"
 #include "node/gateways.h"
@@ -63,7 +62,6 @@ class Server {
   void follow_routing(Instant now);
   Instant turn_replica(Instant now);
   void follow_view();
-  void save_slots();
   void follow_memory_share(Instant now);
   Instant housekeep(Instant now);
   void accept(os::Fd socket);
@@ -90,7 +88,6 @@ class Server {
   const Folder folder_;
   keyspace::Keyspace data_;
   OverruledStore overruled_{folder_.path(), health_, in_folder_, [this] { loop_.wake(); }};
-  SlotsFile slots_file_{folder_.path(), in_folder_};
   std::optional<storage::FolderStore> store_;
   ReplicationHost replication_host_{{replica_, service_, dispatcher_, links_, bus_, overruled_}};
   replication::ShardCopy replica_;

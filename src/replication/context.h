@@ -31,7 +31,7 @@ struct Context {
 
   // The View's tenure lacks committed writes of that one. Unless an operator gave them up, its shard stops.
   void expose(Tenure writer) {
-    if (view->fourth_level && view->recovery <= writer && !QUORATE_BROKEN("F6_stops")) exposed = view->tenure;
+    if (view->recovery <= writer && !QUORATE_BROKEN("F6_stops")) exposed = view->tenure;
   }
   // Meanwhile the copy keeps its data, which the operator may prefer.
   bool awaits_recovery() const { return exposed && view->recovery <= exposed && !view->slots.empty(); }

@@ -50,7 +50,7 @@ class ShardCopy {
   // ---- Commands ----
 
   // The cluster's time in milliseconds, with which a primary marks its stream. It is read after the requests
-  // that it dates have come. Zero, as below protocol level 3, leaves the stream without marks.
+  // that it dates have come. Zero leaves the stream without marks.
   void set_time(std::int64_t time);
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);

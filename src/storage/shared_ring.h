@@ -1,7 +1,7 @@
 // What a run leaves of its Ring in shared memory, where it outlives the process: how far the log reached and
 // was synced, and the unsynced bytes that the run has promised to keep.
 //
-// At first it takes every byte, as it is, which is what nodes of protocol level 2 can read. Once it is
+// At first it takes every byte, as it is. Once it is
 // encrypted, it takes bytes only when it is asked to.
 #pragma once
 

@@ -47,8 +47,6 @@ void client_tracking(Call& call) {
   if (asked->mode == Tracking::Mode::kOff) return client.clients.caches().stop(client), call.reply.ok();
   if (!call.reply.resp3() || asked->redirect != 0)
     return call.fail("ERR A gateway tracks keys only after HELLO 3, and with no REDIRECT");
-  if (call.parts.dialler.level < kThirdProtocolLevel)
-    return call.fail("ERR A gateway tracks keys only once it has seen that every node runs 0.3.0 or later");
   asked->mode == Tracking::Mode::kBroadcast ? track_prefixes(call, std::move(*asked))
                                             : track_reads(call, std::move(*asked));
 }

@@ -104,7 +104,7 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
     request.slots = map.slots_of(shard);
     request.recovery = map[shard].recovery;
     request.expectation = {"SLOTS", request.slots.text(), std::to_string(*request.recovery)};
-    if (awaited_by(call) == WrittenShards::kAtStandby && call.parts.dialler.level >= kFourthProtocolLevel)
+    if (awaited_by(call) == WrittenShards::kAtStandby)
       request.expectation.push_back(std::to_string(client.written_shards.replaced(map)));
   }
   call.send_all(requests, [&client, &map, shards = std::move(shards), where = awaited_by(call)](

@@ -24,7 +24,7 @@ bool Call::await_rights(const commands::Command& needed) {
   if (!client.login->rights.deny(needed) && !parts.dialler.lacks_rights_of(*client.login)) return true;
   Client::RightsCheck& check = client.rights_check;
   if (check.position != client.position) check = {client.position};
-  if (check.answered || parts.dialler.level < kFourthProtocolLevel) return true;
+  if (check.answered) return true;
   const std::vector<ShardIndex> shards = shards_for_round(parts.map, check.rounds);
   if (shards.empty()) return true;
   if (!await_quiet()) return false;

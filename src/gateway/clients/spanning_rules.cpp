@@ -135,7 +135,6 @@ void count_subscribers(Call& call) {
 
 // A pattern that is in use at several primaries is still one pattern.
 void count_patterns(Call& call) {
-  if (call.parts.dialler.level < kFourthProtocolLevel) return sum_over_shards(call);
   static constexpr std::string_view kQuestion[] = {"GATEWAY", "PATTERNS"};
   call.args = kQuestion;
   call.encoded = {};

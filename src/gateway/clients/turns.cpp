@@ -154,10 +154,10 @@ void Turns::end_reading(Client& client, std::size_t bytes_read, std::size_t byte
   if (client.hung_up) note_hang_up(client, bytes_left, now);
 }
 
-// Only nodes of the third level say which users are exempt.
+// Only nodes say which users are exempt.
 void Turns::join(overload::Scheduler& queue, Client& client, Instant now) const {
   Client::Claim& claim = *client.claim;
-  const bool exempt = parts_.dialler.level < kThirdProtocolLevel || client.profile == nullptr ||
+  const bool exempt = !parts_.map.known() || client.profile == nullptr ||
                       (now < client.profile->exempt_at + kExemptFor && !QUORATE_BROKEN("shed_exempt"));
   claim.kind = exempt ? overload::Claim::Kind::kExempt : overload::Claim::Kind::kClient;
   claim.patience = &queue != &thread_ && now < claim.spread_at + kSpreadFor ? kPatienceOfSpreadClient

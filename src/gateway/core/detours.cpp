@@ -55,8 +55,7 @@ void Detours::turn(Instant now) {
   std::erase_if(dialler_.unreached_since, [&](const auto& entry) { return !directory_.lists(entry.first); });
   std::erase_if(dialler_.undialled, [&](const Address& node) { return !directory_.lists(node); });
   for (const auto& [node, since] : dialler_.unreached_since) {
-    if (now >= since + kSearchAfter && dialler_.level >= kThirdProtocolLevel && is_primary(node))
-      searches_[node];
+    if (now >= since + kSearchAfter && is_primary(node)) searches_[node];
   }
   for (auto next = searches_.begin(); next != searches_.end();)
     next = search(next->first, next->second, now) ? std::next(next) : searches_.erase(next);

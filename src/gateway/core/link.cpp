@@ -15,6 +15,7 @@ constexpr Duration kGreetingTime = 2s;
 constexpr int kProbeAndGreetings = 3;
 constexpr std::size_t kMostGreetings = 16;
 constexpr Duration kComplainEvery = 5s;
+const std::string kWhyTooOld = why_cluster_too_old();
 
 ClusterId parse_cluster(std::string_view text) {
   ClusterId id;
@@ -38,6 +39,7 @@ void Dialler::retire(std::unique_ptr<Link> link) {
 std::string_view Dialler::check_cluster(const FetchedMap& map) {
   const ClusterSide theirs{parse_cluster(map.cluster), map.recovered_ms};
   if (!theirs.id) return "it is in no cluster yet";
+  if (!map.shards.empty() && map.level < kLowestProtocolLevel) return kWhyTooOld;
   if (cluster.id && theirs.replaces(cluster)) {
     if (!map.serves_any_slot()) return "quorate recover has put it in a new cluster, which serves no slot";
     recovered = true;
@@ -122,10 +124,9 @@ void Link::raise_level() {
 }
 
 void Link::say_hello() {
-  if (level_ >= kThirdProtocolLevel && stale_reads_)
+  if (level_ != 0 && stale_reads_)
     return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_), "STALEREADS"});
-  if (level_ >= kThirdProtocolLevel)
-    return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_)});
+  if (level_ != 0) return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_)});
   watches_ ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
            : send({"GATEWAY", "HELLO", dialler_.gateway_id});
 }

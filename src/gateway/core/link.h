@@ -82,10 +82,8 @@ struct Dialler {
   bool is_crowded(const Address& node) const;
   // A link to a run that ended with its machine's power is thereby reset.
   void feel_links_to(const Address& node);
-  // Whether a node must be asked for them. The level is 0 until a first login has brought a map.
-  bool lacks_rights_of(const Login& login) const {
-    return login.rights.edition() != users_edition && (level == 0 || level >= kFourthProtocolLevel);
-  }
+  // Whether a node must be asked for them.
+  bool lacks_rights_of(const Login& login) const { return login.rights.edition() != users_edition; }
   // Each logs a line, but only so often.
   void warn_seldom(std::string_view line);
   void complain(const Address& node, std::string_view fault);
@@ -98,7 +96,8 @@ struct Dialler {
   const std::string gateway_id;
   // Of the first node that answered, or its successor. Nodes of any other cluster are turned down.
   ClusterSide cluster;
-  ProtocolLevel level = 0;          // The highest that is in force there, and that this gateway knows.
+  // The highest that is in force there, and that this gateway knows. It is 0 until the first map.
+  ProtocolLevel level = 0;
   bool recovered = false;           // The cluster has a new id, so what its old nodes said is void.
   std::uint64_t users_edition = 1;  // It rises whenever a node's users may have changed.
   std::map<std::uint64_t, Link*> open_links;

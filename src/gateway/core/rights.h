@@ -31,7 +31,7 @@ class Rights {
   std::uint64_t edition() const { return edition_; }
 
  private:
-  std::vector<bool> denied_;  // By command id. Nodes below the fourth protocol level list nothing.
+  std::vector<bool> denied_;  // By command id.
   std::uint64_t edition_ = 0;
 };
 

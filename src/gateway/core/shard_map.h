@@ -43,7 +43,7 @@ struct FetchedMap {
   std::vector<Shard> shards;
   std::vector<Address> spares;
   std::uint64_t recovered_ms = 0;
-  ProtocolLevel level = 0;  // In force. Nodes below the third do not say.
+  ProtocolLevel level = 0;  // In force. Release 0.2.1 does not say.
   std::uint64_t replaced = 0;
 };
 

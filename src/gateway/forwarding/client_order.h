@@ -63,7 +63,7 @@ class ClientOrder {
   // Gives the messages of a request their turn, as it is sent on the link with this number.
   void take_turn(std::uint64_t ticket, std::uint64_t link, std::uint64_t publisher);
   const commands::Turn& turn() const { return turn_; }
-  // Call it before each send that may publish, from protocol level 3 on. A recovery may have lost messages
+  // Call it before each send that may publish. A recovery may have lost messages
   // that the trail names, and has closed their subscribers, so the trail then starts afresh.
   void keep_trail(std::uint64_t recoveries);
   // Encoded, or empty if none is kept.

@@ -94,7 +94,7 @@ void encode(const Request& request, const ShardMap& map, Instant now, Duration l
     if (!command.preamble.empty()) out.append(command.preamble);
   }
   const std::size_t count = cancelling ? 2 : command.argument_count;
-  const bool names_caller = !command.caller.empty() && request.sent()->link->level() >= kThirdProtocolLevel;
+  const bool names_caller = !command.caller.empty();
   writer.array(count + (names_caller ? 3 : 0) + (request.is_tagged() ? 2 : 0));
   if (names_caller) {
     writer.raw("$7\r\nGATEWAY\r\n$3\r\nFOR\r\n");

@@ -47,13 +47,13 @@ void DataLink::note_sender(Request& request) {
   constexpr std::int64_t kSample = 64;
   tracks |= request.command().tracked;
   senders_.count(request.origin->eager);
-  if (shared && level() < pool_.dialler_.level && pool_.dialler_.level >= kThirdProtocolLevel) [[unlikely]] {
+  if (shared && level() < pool_.dialler_.level) [[unlikely]] {
     request.sent()->follows_setting = true;
     return raise_level();
   }
   if (senders_.arrivals < kSample) return;
   const bool patient = std::exchange(senders_, {}).is_rare();
-  if (!shared || level() < kThirdProtocolLevel || std::exchange(said_patient_, patient) == patient) return;
+  if (!shared || std::exchange(said_patient_, patient) == patient) return;
   QUORATE_PROBE("a gateway tells a node of its clients' pace");
   request.sent()->follows_setting = true;
   send({"GATEWAY", "PACE", patient ? "1" : "0"});

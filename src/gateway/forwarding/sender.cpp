@@ -273,7 +273,7 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   if (command.route != Command::kNoRoute) {
     const std::uint64_t publisher = (std::hash<std::string>()(parts_.dialler.gateway_id) + 2 * origin.id) | 1;
     origin.order.take_turn(command.ticket, link.number(), publisher);
-    if (parts_.dialler.level >= kThirdProtocolLevel) origin.order.keep_trail(map_.recoveries());
+    origin.order.keep_trail(map_.recoveries());
   }
   if (command.blocks() && !link.shared) {
     link.borrower = &origin;
@@ -329,9 +329,7 @@ bool Sender::meet(Obstacle obstacle, Request& request, Instant now, Instant retr
   Situation situation = situation_of(request, obstacle);
   situation.retry_at = retry_at;
   // A loader may close its end behind its batch, and still read. Turns drops those who have given up.
-  if (obstacle == Obstacle::kBacklog && parts_.dialler.level >= kThirdProtocolLevel &&
-      !request.origin->ending.gone)
-    situation.patient_until = kNever;
+  if (obstacle == Obstacle::kBacklog && !request.origin->ending.gone) situation.patient_until = kNever;
   return carry_out(decide(situation, health, options_, now), request, now);
 }
 

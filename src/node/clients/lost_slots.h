@@ -32,9 +32,6 @@ class LostSlots {
   // this address. `view` may be null.
   SlotSet covered(const commands::Prepared& request, const replication::View* view,
                   const cluster::Routing& routing) const;
-  // What the next run must inherit, until records name their leaders. A replica's slots count, since it may
-  // be promoted and die before it knows.
-  SlotSet legacy() const { return led_ | slots_; }
   void inherit(SlotSet slots) { inherited_ = std::move(slots); }
   // Whether the request begins to cover only this shard's keys, for a client that may not know of the latest
   // loss.

@@ -110,7 +110,7 @@ class Links {
   Stats& stats_;
   ClusterId cluster_;
   NodeId self_;
-  ProtocolLevel level_ = kFourthProtocolLevel;  // In force.
+  ProtocolLevel level_ = kLowestProtocolLevel;  // In force.
   std::array<LinkUser*, kPurposeNames.size()> users_{};
   std::size_t secrets_accepted_ = 1;
   LinkId last_id_;

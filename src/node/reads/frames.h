@@ -20,7 +20,7 @@ struct Request {
   std::optional<SlotSet> listed;
   // With those, from a replica to its own primary: the slots that it covers, which must include the shard's.
   std::optional<SlotSet> covered;
-  // With no body: the digest of a commands::FunctionChange. A node of 0.3.0 ignores it, and refuses none.
+  // With no body: the digest of a commands::FunctionChange.
   std::uint64_t change = 0;
 
   QUORATE_FIELDS(user, resp3, users, listed, covered, change)

@@ -89,7 +89,6 @@ struct Settings {
   std::set<std::string_view> automatic;
   std::uint64_t memory_share = 0;
   std::uint64_t whole_memory = 0;    // What it could use with no neighbours.
-  bool all_keep_budgets = false;     // Every node of the cluster has a memory::Budget.
   std::uint64_t kept_maxmemory = 0;  // An automatic one is no less. See MemoryShare.
   unsigned memory_sharers = 1;       // The nodes of this machine, among which that was worked out.
 
@@ -175,7 +174,7 @@ const Setting* find_setting(std::string_view name);
 const Setting& require_setting(std::string_view name);
 Settings default_settings();
 // What a size that is set to auto comes to, for this share of the memory.
-std::uint64_t automatic_size(const Settings& settings, std::string_view name, std::uint64_t share);
+std::uint64_t automatic_size(std::string_view name, std::uint64_t share);
 // Sets the node's share of the memory, and the sizes that follow it.
 void share_memory(Settings& settings, std::uint64_t share);
 

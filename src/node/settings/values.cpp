@@ -149,12 +149,10 @@ std::string Setting::show(const Settings& settings) const {
       kind);
 }
 
-// A replica cannot refuse its primary's data, so that stays at half while any node may lack a budget.
-std::uint64_t automatic_size(const Settings& settings, std::string_view name, std::uint64_t share) {
+std::uint64_t automatic_size(std::string_view name, std::uint64_t share) {
   constexpr std::uint64_t kLargeShare = std::uint64_t{3584} << 20;  // What a kernel may leave of 4 GiB.
   constexpr unsigned kLargeSharesPercentForData = 80;
-  if (name == "maxmemory" && settings.all_keep_budgets && share >= kLargeShare)
-    return share / 100 * kLargeSharesPercentForData;
+  if (name == "maxmemory" && share >= kLargeShare) return share / 100 * kLargeSharesPercentForData;
   const auto& bytes = std::get<Setting::Bytes>(find_setting(name)->kind);
   return std::max(bytes.low, share / 100 * bytes.auto_percent);
 }
@@ -162,8 +160,7 @@ std::uint64_t automatic_size(const Settings& settings, std::string_view name, st
 void share_memory(Settings& settings, std::uint64_t share) {
   settings.memory_share = share;
   for (const std::string_view name : settings.automatic)
-    settings.*std::get<Setting::Bytes>(find_setting(name)->kind).member =
-        automatic_size(settings, name, share);
+    settings.*std::get<Setting::Bytes>(find_setting(name)->kind).member = automatic_size(name, share);
   if (settings.automatic.contains("maxmemory"))
     settings.maxmemory = std::max(settings.maxmemory, settings.kept_maxmemory);
 }

@@ -62,7 +62,6 @@ void Follower::open(feed::LinkId link, const Address& node, const std::string& r
 
 void Follower::take(const feed::Batch& batch) {
   if (failed_) return;
-  mirror_.keep_variants(replica_.view() && replica_.view()->fourth_level);
   mirror_.set_room(executor_.options().room_for_request);
   switch (mirror_.take(batch, sender_)) {
     case Mirror::Taken::kWell:

@@ -244,8 +244,7 @@ bool PairKeeper::has_contact() const {
   return parts_.shared.values().find(node::SharedValue::Kind::kContact, kContactName) != nullptr;
 }
 
-// A new password must outrank the old one and its renewals, also if the tool's clock is behind. While a node
-// may run 0.3.0, versions stay near the clock, since that release takes a tool's version as it is.
+// A new password must outrank the old one and its renewals, also if the tool's clock is behind.
 bool PairKeeper::set_contact(const Contact& contact, std::uint64_t least_version) {
   constexpr std::uint64_t kAboveUnseenRenewals = 1000;
   constexpr std::uint64_t kAboveClocks = std::uint64_t{1} << 62;
@@ -258,7 +257,7 @@ bool PairKeeper::set_contact(const Contact& contact, std::uint64_t least_version
   };
   if (known != nullptr && known->value == encoded(contact)) return true;
   share_contact(contact,
-                contact.turn != 0 && parts_.service.router.routing().level >= kFourthProtocolLevel
+                contact.turn != 0
                     ? kAboveClocks + contact.turn * kVersionsOfATurn
                     : std::max(least_version, known != nullptr ? known->version + kAboveUnseenRenewals : 0));
   return is_in_force();

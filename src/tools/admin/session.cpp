@@ -54,14 +54,6 @@ client::Access Session::bound_access() const {
   return access;
 }
 
-void Session::require_second_level() const {
-  if (status_.value("protocol_level", Json()) == 1) {
-    throw std::runtime_error(
-        "this cluster is at the protocol level of release 0.2.0, so nothing was changed. Use that release's "
-        "tool, or upgrade every node first");
-  }
-}
-
 const Json& Session::refresh(Duration patience) {
   const auto is_isolated = [](const Json& problem) { return problem.at("kind") == "isolated"; };
   for (const Instant deadline = os::now() + patience;; std::this_thread::sleep_for(100ms)) {

@@ -29,9 +29,6 @@ class Session {
   const client::Access& access() const { return access_; }
   // An address may pass to another cluster's node at any time. This access refuses to connect to such a node.
   client::Access bound_access() const;
-  // Throws std::runtime_error if some node may run 0.2.0, which this release can neither write to nor
-  // reshard.
-  void require_second_level() const;
 
  private:
   client::Access access_;

@@ -26,7 +26,7 @@ struct Overtaken : std::runtime_error {
 
 // What one run of a restore asks of one shard (M2).
 struct Claim {
-  std::string run;  // The shard's number for it. A node of release 0.3.0 gives none.
+  std::string run;  // The shard's number for it.
   SlotSet slots;
   std::optional<std::string> pattern;  // If it replaces only the keys that match.
 };

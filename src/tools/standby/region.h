@@ -36,7 +36,7 @@ struct Survey {
   feed::Lineage lineage;
   std::uint64_t token = 0, keys = 0;
   std::uint64_t copied_keys = 0;  // Those of them that a standby's shards have.
-  std::uint64_t micros = 0;       // Nodes of 0.3.0 do not tell the time.
+  std::uint64_t micros = 0;
   std::optional<std::uint64_t> lag_ms = 0;
   std::vector<Address> own_nodes, peer_nodes;
   std::string trouble;  // Of a shard that lags.

@@ -49,11 +49,7 @@ void bar_a_primary_to_one_voter_of_each_host(Barred voters, bool refusing) {
   story.run_for(2s);
   const NodeNumber victim = story.primary(0);
   std::vector<Seat> seats = story.process(victim)->agent().map().roll().seats;
-  if (voters == Barred::kRelays) {
-    std::ranges::sort(seats, {}, &Seat::node);
-    // Checks go by way of the relays once no coordinator answers.
-    story.drop<cluster::Petition>([](NodeNumber, NodeNumber, const auto&) { return true; });
-  }
+  if (voters == Barred::kRelays) std::ranges::sort(seats, {}, &Seat::node);
   std::set<unsigned> hosts;
   Nodes barred{story.copies(0)[1], story.copies(0)[2]};
   for (const Seat& seat : seats) {
