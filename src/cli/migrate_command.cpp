@@ -5,6 +5,7 @@
 #include "cli/target.h"
 #include "tools/migrate/holds.h"
 #include "tools/migrate/migration.h"
+#include "tools/migrate/target_lock.h"
 #include "tools/migrate/write_block.h"
 
 namespace quorate::cli {
@@ -101,7 +102,11 @@ Action define_accept(Arguments& arguments) {
     constexpr Duration kPatience = 20s;
     const migrate::Side side(client::parse_address(target->address), target->load_access(),
                              migrate::Side::Use::kTarget);
-    if (const SlotSet slots = migrate::accept(side, kPatience); slots.empty()) {
+    if (!side.is_quorate()) {
+      const bool was_locked = migrate::release_any_lock(side);
+      fmt::print("{} at {}.\n", was_locked ? "The users have their rights back" : "No migration holds a lock",
+                 target->address);
+    } else if (const SlotSet slots = migrate::accept(side, kPatience); slots.empty()) {
       fmt::print("No migration holds any slot at {}.\n", target->address);
     } else {
       fmt::print(

@@ -83,3 +83,9 @@ def sides(inward, peers, cluster):
 def load_library(servers, number):
     for server in primaries(servers):
         assert server.call("FUNCTION", "LOAD", "REPLACE", LIBRARY % number) == "fares"
+
+
+def deny_acls(peers):
+    """As a hosted Redis does. A migration then cannot keep the other clients from writing."""
+    for peer in peers:
+        assert peer.call("ACL", "SETUSER", "default", "-acl") == "OK"

@@ -8,7 +8,7 @@ import threading
 import pytest
 from harness import QUORATE, Error, quorate, wait_until
 from harness.process import Process
-from migrations import both_ways, ready, sides
+from migrations import both_ways, deny_acls, ready, sides
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["flushed", "restarted"])
@@ -42,6 +42,7 @@ def test_a_failover_of_the_target_hides_no_stray_write(
     ours, (old, heir) = make_cluster(shards=1, replicas=0).nodes, make_peers(replicas=1)
     assert ours[0].call("SET", "wallet", 100) == "OK"
     assert not expiring or ours[0].call("SET", "hold", 1, "EX", 59) == "OK"
+    deny_acls([old, heir])
     migration = ready(follow, ours, [old])
     migration.pause()
     with old.connect() as connection:
@@ -60,8 +61,33 @@ def test_a_failover_of_the_target_hides_no_stray_write(
     assert migration.wait_down() == 1 and f"with {stray[0].lower()}" in migration.log()
 
 
+@pytest.mark.parametrize("locked", [True, False], ids=["locked", "no-acls"])
+def test_a_deletion_that_a_failover_lost_excuses_no_stray_one(make_peers, make_cluster, follow, locked):
+    ours, (old, heir) = make_cluster(shards=1, replicas=0).nodes, make_peers(replicas=1)
+    assert ours[0].call("MSET", "{k}wallet", 100, "{k}hold", 1) == "OK"
+    deny_acls([] if locked else [old, heir])
+    migration = ready(follow, ours, [old])
+    migration.pause()
+    with old.connect() as connection:
+        unlinked, _ = connection.pipeline([("UNLINK", "{k}wallet"), ("WAIT", 1, 0)])
+    old.kill()
+    assert ours[0].call("DEL", "{k}hold") == 1 and heir.call("REPLICAOF", "NO", "ONE") == "OK"
+    migration.resume()
+    if locked:
+        assert unlinked.code == heir.call("UNLINK", "{k}wallet").code == "NOPERM"
+        wait_until(lambda: heir.call("EXISTS", "{k}hold") == 0, "the deletion")
+        wait_until(lambda: migration.log().count("Ready for") > migration.log().count("No longer ready"))
+        migration.finish()
+        assert heir.call("INCR", "{k}wallet") == 101
+    else:
+        wait_until(lambda: not migration.running or heir.call("EXISTS", "{k}wallet"), "an outcome")
+        assert unlinked == 1 and heir.call("EXISTS", "{k}wallet") == 0
+        assert migration.wait_down() == 1 and "failed over" in migration.log()
+
+
 def test_a_copy_that_a_failover_lost_excuses_no_stray_write(make_peers, make_cluster, follow):
     ours, (old, heir) = make_cluster(shards=1, replicas=0).nodes, make_peers(replicas=1)
+    deny_acls([old, heir])
     assert ours[0].call("SET", "wallet", 100) == "OK"
     migration = ready(follow, ours, [old])
     migration.pause()
@@ -78,6 +104,7 @@ def test_a_target_that_restarts_with_its_keys_is_left_alone(make_peers, make_clu
     ours, (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
     migration = ready(follow, ours, [peer])
     migration.pause()
+    assert peer.call("ACL", "SETUSER", "default", "+set") == "OK"
     assert peer.call("SET", "hold", 250) == peer.call("SAVE") == "OK"
     peer.kill()
     peer.start()

@@ -6,7 +6,7 @@ import struct
 import pytest
 from datasets import LIBRARY, Client, assert_same, primaries, writing
 from harness import Error, key_in, key_slot, quorate, wait_until
-from migrations import load_library, migrate, peek, ready, token_at
+from migrations import deny_acls, load_library, migrate, peek, ready, token_at
 
 REQUESTS = [
     ("SET", "wallet", 1),
@@ -173,6 +173,7 @@ def test_a_stray_write_at_redis_fails_the_cut_over(make_peers, make_cluster, fol
             ("XGROUP", "CREATE", "{k}jobs", "g", 0),
         ]
     )
+    deny_acls(peers)
     migration = ready(follow, ours, peers)
     Client(peers).fill([stray])
     migration.signal(signal.SIGINT)
@@ -187,6 +188,7 @@ def test_a_stray_write_at_redis_fails_the_cut_over(make_peers, make_cluster, fol
 def test_readers_of_a_redis_target_and_a_reset_of_its_counts_are_no_strays(make_peers, make_cluster, follow):
     ours, (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
     ours[0].call("SET", "wallet", 900)
+    deny_acls([peer])
     migration = ready(follow, ours, [peer])
     assert peer.call("GET", "wallet") == "900" and peer.call("LPUSH", "wallet", 1).code == "WRONGTYPE"
     peer.call("CONFIG", "RESETSTAT")
@@ -201,6 +203,7 @@ def test_readers_of_a_redis_target_and_a_reset_of_its_counts_are_no_strays(make_
 def test_a_stray_write_that_a_reset_of_the_counts_hides_is_found(make_peers, make_cluster, follow):
     ours, (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
     ours[0].call("SET", "wallet", 900)
+    deny_acls([peer])
     migration = ready(follow, ours, [peer])
     with peer.connect() as connection:
         connection.pipeline([("SET", "wallet", 1), ("CONFIG", "RESETSTAT")])
@@ -212,6 +215,7 @@ def test_a_stray_write_that_a_reset_of_the_counts_hides_is_found(make_peers, mak
 def test_a_keys_problem_ends_with_a_flush_of_the_source(make_peers, make_cluster, follow):
     (node,), (peer,) = make_cluster(shards=1, replicas=0).nodes, make_peers()
     assert node.call("SET", "wallet", 900) == "OK"
+    deny_acls([peer])
     migration = ready(follow, [node], [peer])
     with peer.connect() as connection:
         connection.pipeline([("MULTI",), ("DEL", "wallet"), ("CONFIG", "RESETSTAT"), ("EXEC",)])

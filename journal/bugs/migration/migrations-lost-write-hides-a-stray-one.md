@@ -1,6 +1,6 @@
 # A migration's lost write hides a stray one
 
-**Found by** a model. It is partly fixed.
+**Found by** a model. [A lock on the target](../../decisions/lock-on-a-redis-target.md) has since fixed the rest.
 
 **How it showed.** A client set a key at a Valkey target, whose failover lost a `SET` of the migration. The counts agreed, and the migration undid the client's write.
 

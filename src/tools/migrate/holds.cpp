@@ -93,9 +93,6 @@ std::map<std::string, SlotSet> list_holds(const Side& side, Duration patience) {
 }
 
 SlotSet accept(const Side& side, Duration patience) {
-  if (!side.is_quorate())
-    throw std::runtime_error(
-        fmt::format("{} runs {}, which withholds nothing", side.seed().text(), side.product()));
   SlotSet accepted;
   if (side.token().empty()) return accepted;
   for (const auto& [token, slots] : list_holds(side, patience)) {

@@ -12,6 +12,7 @@
 #include "tools/migrate/cut_over.h"
 #include "tools/migrate/holds.h"
 #include "tools/migrate/survey.h"
+#include "tools/migrate/target_lock.h"
 
 namespace quorate::migrate {
 namespace {
@@ -267,6 +268,7 @@ void run(Job& job) {
     job.replaces = check_holds(job, target);
     for (const std::string& warning : check_before_copy(source, target, job.replaces))
       fmt::print("{}\n", warning);
+    if (!job.to.is_quorate()) release_any_lock(job.to);  // That ends an earlier migration.
     job.dialect = job.to.find_dialect();
   }
   os::catch_interrupts();

@@ -22,7 +22,11 @@ std::vector<Shard> Target::shards() const {
 template <typename Work>
 auto Target::guarded(Work work) {
   try {
-    if (!client_) client_.emplace(side_.watcher(), side_.access(), kRequestTimeout);
+    if (!client_) {
+      // A server that has restarted gets the migration's user from an audit.
+      if (audit_.has_lock() && audit_due_) audit_.require_no_strays();
+      client_.emplace(side_.watcher(), audit_.writers_access(), kRequestTimeout);
+    }
     return work();
   } catch (const client::Error&) {
     client_.reset();  // Some connections may have replies unread.

@@ -29,10 +29,21 @@ class QuorateGuard final : public TargetGuard {
 
 class RedisGuard final : public TargetGuard {
  public:
-  explicit RedisGuard(Job& job) : job_(job) {
-    job.audit.begin();
+  explicit RedisGuard(Job& job) : job_(job) {}
+  // Redis cannot say that its data is unfinished, so a failed migration leaves it as open as it was.
+  ~RedisGuard() override {
+    try {
+      job_.audit.end();
+    } catch (const std::runtime_error& error) {
+      fmt::print("The target may still refuse writes: {}. To end that, run: quorate accept {}\n",
+                 error.what(), job_.to.seed().text());
+    }
+  }
+
+  void begin() {
+    job_.audit.begin();
     // The counts say nothing of the time since the target was found empty.
-    if (Survey(job.to, job.to.shards(), kRequestTimeout).keys != 0)
+    if (Survey(job_.to, job_.to.shards(), kRequestTimeout).keys != 0)
       throw std::runtime_error("another client has written to the target");
   }
 
@@ -45,7 +56,7 @@ class RedisGuard final : public TargetGuard {
     found.push_back(fmt::format("slots {:.80} of the target are compared again", unexplained.text()));
     return found;
   }
-  void release() override {}
+  void release() override { job_.audit.end(); }
 
  private:
   Job& job_;
@@ -55,7 +66,9 @@ class RedisGuard final : public TargetGuard {
 
 std::unique_ptr<TargetGuard> TargetGuard::take(Job& job) {
   if (job.to.is_quorate()) return std::make_unique<QuorateGuard>(job);
-  return std::make_unique<RedisGuard>(job);
+  auto guard = std::make_unique<RedisGuard>(job);
+  guard->begin();
+  return guard;
 }
 
 }  // namespace quorate::migrate

@@ -5,8 +5,8 @@
 
 namespace quorate::migrate {
 
-// A Quorate target withholds its slots from other clients. Redis and Valkey cannot, so there the guard counts
-// writes, and one that the migration did not make fails the cut-over.
+// A Quorate target withholds its slots from other clients. At Redis and Valkey the guard takes the
+// other users' right to write, and a write that the migration did not make fails the cut-over.
 class TargetGuard {
  public:
   // Before anything is copied. Throws std::runtime_error.

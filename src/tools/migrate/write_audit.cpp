@@ -25,8 +25,26 @@ void WriteAudit::begin() {
       return name.starts_with(kConnectionPrefix) && name != side_.connection_name();
     });
   }
+  if (!lock_.take(servers_)) {
+    fmt::print(
+        "The target denies ACL commands to this user, so its other clients cannot be kept from writing. A "
+        "failover there will fail the migration.\n");
+  }
   servers_.await_replicas();  // Earlier writes must not reach a replica after its first count.
   audit();
+}
+
+void WriteAudit::end() {
+  const std::lock_guard lock(mutex_);
+  if (!lock_.is_held()) return;
+  servers_.look();
+  lock_.release(servers_);
+}
+
+client::Access WriteAudit::writers_access() const {
+  client::Access access = side_.access();
+  if (has_lock()) access.vet = [this](client::Client& writer) { lock_.log_in(writer); };
+  return access;
 }
 
 WriteAudit::Verdict WriteAudit::inspect() {
@@ -59,6 +77,7 @@ std::map<Address, WriteAudit::Reading> WriteAudit::read_servers() {
       throw client::RefusedError(server.address().text() + " is no longer a primary");
     const Reading reading{info(server, "server")["run_id"],
                           replication["master_replid"],
+                          replication["second_repl_offset"] == "-1" ? "" : replication["master_replid2"],
                           number_in(replication["master_repl_offset"]),
                           writes_run(server),
                           server.demand({"DBSIZE"}).integer != 0,
@@ -105,8 +124,29 @@ void WriteAudit::audit() {
         baseline = {reading};  // Any of the migration's writes may have yet to reach it.
       }
     }
+    if (lock_.is_held()) keep_lock(readings);
   });
   audited_at_ = began;
+}
+
+// A target that others have written to, or have taken, may be in use, so the lock spreads no further there.
+void WriteAudit::keep_lock(const std::map<Address, Reading>& readings) {
+  std::vector<Servers::Server*> open;
+  for (auto& [address, server] : servers_.all()) {
+    if (!server.client || !readings.contains(address)) continue;
+    const TargetLock::State state = lock_.state_at(server);
+    if (state == TargetLock::State::kAbsent) open.push_back(&server);
+    if (state == TargetLock::State::kWhole && readings.at(address).led)
+      locked_streams_.insert(readings.at(address).stream);
+    if (state == TargetLock::State::kTaken) {
+      strays_.try_emplace(address,
+                          fmt::format("{} no longer belongs to this migration, as after quorate accept "
+                                      "or another migration",
+                                      address.text()));
+    }
+  }
+  if (!strays_.empty()) return;
+  for (Servers::Server* server : open) lock_.extend_to(*server);
 }
 
 void WriteAudit::judge(const Address& server, const Reading& now) {
@@ -128,6 +168,17 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
   });
   if (was_reset) unexplained_ = unexplained_ | *slots;
   const bool led_throughout = now.led && before.reading.led && now.stream == before.reading.stream;
+  // A write of the migration's that a failover has lost leaves room in the counts for a stray one.
+  const bool promoted = now.led && !restarted && !now.parent.empty() && now.parent != before.reading.parent;
+  const bool was_locked =
+      !restarted && locked_streams_.contains(promoted ? now.parent : before.reading.stream);
+  if (promoted && !was_locked) {
+    strays_.try_emplace(
+        server,
+        fmt::format("another client may have written to slots {:.80} of the target, which failed over to "
+                    "{} while its other clients were not kept from writing",
+                    slots->text(), server.text()));
+  }
   const WriteCounts own = own_.count(*slots);
   std::vector<std::string> names;
   for (const auto& [name, calls] : now.writes) {
@@ -135,13 +186,13 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
     const std::uint64_t sent = calls_of(own, name) - calls_of(before.own, name);
     if (ran > sent && (led_throughout || !own_.may_cause(name))) names.push_back(name);
   }
-  if (names.empty()) return;
-  unexplained_ = unexplained_ | *slots;
-  // A replica cannot tell its primary's expiries from a client's deletions, so neither can be ruled out.
+  // A replica counts its primary's expiries as deletions, so only the lock can rule out a client's.
   const auto deletes = [](const std::string& name) {
     return name == "del" || name == "unlink" || name == "hdel";
   };
   const bool may_be_expiry = !led_throughout && std::ranges::all_of(names, deletes);
+  if (names.empty() || (may_be_expiry && was_locked)) return;
+  unexplained_ = unexplained_ | *slots;
   strays_.insert_or_assign(
       server,
       fmt::format("another client has written to slots {:.80} of the target, at {}, with {:.200}{}",

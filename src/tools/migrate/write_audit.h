@@ -1,9 +1,11 @@
-// Redis and Valkey cannot refuse all clients but one. So this finds out whether any other has written to the
-// target, from each server's count of each command (M4). Safe from any thread.
+// Rules out other writers at a Redis or Valkey target (M4). It keeps the lock on every server, and checks
+// each server's count of each command, since a restart or an operator can lift the lock. Safe from any
+// thread.
 #pragma once
 
 #include "tools/migrate/own_writes.h"
 #include "tools/migrate/servers.h"
+#include "tools/migrate/target_lock.h"
 
 namespace quorate::migrate {
 
@@ -16,11 +18,15 @@ class WriteAudit {
         unexplained;  // Since the last verdict, these slots' counts were too high, or had to start afresh.
   };
 
-  explicit WriteAudit(const Side& side) : side_(side), servers_(side) {}
+  explicit WriteAudit(const Side& side) : side_(side), servers_(side), lock_(side.connection_name()) {}
 
-  // Takes the first counts. It closes the connections of every other migration, so that none can write again
-  // without require_no_strays().
+  // Takes the lock and the first counts. It closes the connections of every other migration, so that none can
+  // write again without require_no_strays().
   void begin();
+  void end();  // Gives the target's users their rights back.
+  // These two are fixed from begin() until the last write.
+  bool has_lock() const { return lock_.is_held(); }
+  client::Access writers_access() const;
   Verdict inspect();
   // Between a break and the next write, once the connections are open. Throws std::runtime_error unless it
   // can rule out other writers.
@@ -32,6 +38,7 @@ class WriteAudit {
   struct Reading {
     std::string run;
     std::string stream;  // The replication id, which changes at a promotion.
+    std::string parent;  // The stream that it followed until its promotion. Empty if there was none.
     std::uint64_t offset = 0;
     WriteCounts writes;
     bool has_keys = false;
@@ -47,11 +54,14 @@ class WriteAudit {
   std::map<Address, Reading> read_servers();
   void audit();
   void judge(const Address& server, const Reading& now);
+  void keep_lock(const std::map<Address, Reading>& readings);
 
   const Side& side_;
   OwnWrites own_;
   std::mutex mutex_;  // For all that follows.
   Servers servers_;
+  TargetLock lock_;
+  std::set<std::string> locked_streams_;  // Those that a locked primary was seen to lead.
   Instant audited_at_{};
   std::map<Address, Baseline> baselines_;
   std::map<Address, std::string> strays_;
