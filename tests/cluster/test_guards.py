@@ -210,5 +210,7 @@ def test_an_acl_file_does_not_open_a_node_that_listens_beyond_loopback(folder, p
 
 
 def test_a_list_of_evictable_keys_may_have_commas(make_cluster):
-    node = make_cluster(shards=1, replicas=0, evictable_keys="a:*, b,c:*").primary()
-    assert setting(node, "evictable-keys") == "a:* b,c:*"
+    node = make_cluster(shards=1, replicas=0, evictable_keys=r"a:*, b\,c:*").primary()
+    assert setting(node, "evictable-keys") == r"a:* b\,c:*"
+    for name in "evictable-keys", "never-shed":
+        assert "comma with no space" in str(node.call("CONFIG", "SET", name, "cache:*,tile:*"))

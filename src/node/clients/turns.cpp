@@ -1,4 +1,6 @@
 // The dispatcher's clients that wait for the thread's time. The overload::Scheduler says whose turn it is.
+#include <absl/strings/str_replace.h>
+
 #include <fmt/core.h>
 
 #include <ranges>
@@ -48,11 +50,11 @@ void Dispatcher::leave_queue(Connection& client) {
 }
 
 bool Dispatcher::is_exempt(std::string_view user) const {
-  return std::ranges::any_of(std::views::split(std::string_view(settings_.never_shed), ' '),
-                             [&](const auto& word) {
-                               const std::string_view name(word.begin(), word.end());
-                               return name == "*" || name == user;
-                             });
+  return std::ranges::any_of(
+      std::views::split(std::string_view(settings_.never_shed), ' '), [&](const auto& word) {
+        const std::string_view name(word.begin(), word.end());
+        return name == "*" || absl::StrReplaceAll(std::string(name), {{"\\,", ","}}) == user;
+      });
 }
 
 // A client that gets no replies would not hear of a refusal.

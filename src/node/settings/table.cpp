@@ -15,10 +15,17 @@ namespace {
 
 using S = Settings;
 
-// People write a list as "a:*, b:*". A comma inside a pattern is part of it.
+// People write a list as "a:*, b:*". In "a:*,b:*" the comma could also be part of one name.
 std::string without_list_commas(std::string_view list) {
-  return absl::StrReplaceAll(std::string(list), {{", ", " "}});
+  const std::string spaced = absl::StrReplaceAll(std::string(list), {{", ", " "}});
+  if (absl::StrReplaceAll(spaced, {{"\\,", ""}}).find(',') == std::string::npos) return spaced;
+  throw std::runtime_error(
+      fmt::format("'{:.60}' has a comma with no space after it; put a space between two names, or write \\, "
+                  "for a comma inside "
+                  "one",
+                  list));
 }
+
 using Addresses = Setting::Addresses;
 using Bytes = Setting::Bytes;
 using Choice = Setting::Choice;
