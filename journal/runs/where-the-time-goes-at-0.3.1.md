@@ -35,7 +35,7 @@ The network is a software tunnel on the machines' own cores, so fewer packets wo
 
 ## The table
 
-Times are in milliseconds. Each phase has three figures: when half of the shards that lost their primary had ended it, when 90% had, and when the last had. A rack held 29 to 35 primaries.
+Times are in milliseconds. Each phase has three figures: when half of the shards that lost their primary had ended it, when 90% had, and when the last had. A rack held about 32 primaries.
 A fault's figures count from the fault. A cut's count from the median start of the prober's gaps, since the cut came 0.9 and 1.2 s after its planned time.
 
 | | Limit: idle; loaded | Suspected | Declared FAIL | Taken over | First write | The long tail | Worst over the loaded limit |
@@ -85,7 +85,7 @@ Healthy copies were dropped twice a second with no fault, so each fault found 13
 
 **The machines mostly waited, so the coordination must change. Less work would gain little.** Quorate's own code had 5 to 8% of the cores, and a command is a ten-thousandth of its request's time.
 
-1. **Stop dropping copies for noise.** Lone heirs are 17% of the heirs and over half of the slowest tenth, and the last shard of five of the six kills and pauses was one.
+1. **Stop dropping copies for noise.** Lone heirs are 17% of the heirs and over half of the slowest tenth, and the last heir of each of the six kills and pauses was one.
 2. **Stop waiting for the slower replica.** The mean reply waits 55 ms for the replicas, or three loaded round trips. That mean is 45 ms at the median primary, 94 at the 90th percentile and 270 at the worst. A `PING` takes 11 ms from the quietest quarter of the servers, and 35 ms from the noisiest.
    Choosing the heir by its host would help less than I had guessed: it was a noisy replica, and not a noisy heir, behind most of the other late shards.
 3. **Shorten the voters' wait for a silent rack.** From suspicion to FAIL took 290, 475 and 1,308 ms at the median, and it holds up every shard alike. By reading, a voter waits four times as long as its controls took, and stretches its waits up to eight times once answers are 62 ms late.

@@ -33,7 +33,8 @@ struct RoutingHead {
   // A voter that this node, a lone primary, has long asked in vain.
   std::optional<NodeId> beyond_the_cut;
   std::vector<std::string> differing_settings;
-  SlotSet led_from_here;  // Those that the shards have or had which were ever led from this node's address.
+  SlotSet led_from_here;   // Those that the shards have or had which were ever led from this node's address.
+  SlotSet led_for_others;  // The same, of the shards other than this node's.
 
   friend bool operator==(const RoutingHead&, const RoutingHead&) = default;
 };

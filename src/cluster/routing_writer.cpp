@@ -217,7 +217,10 @@ RoutingHead RoutingWriter::describe_head() const {
   if (map_.formed() && !settings_are_alike()) head.differing_settings = differing_settings(map_);
   for (const Record& record : map_.records()) {
     if (!record.revivals.empty()) head.recoveries += record.revivals.back().tenure.value;
-    if (map_.was_led_from_here(record)) head.led_from_here = head.led_from_here | record.slots | record.had;
+    if (!map_.was_led_from_here(record)) continue;
+    head.led_from_here = head.led_from_here | record.slots | record.had;
+    if (&record != map_.recorded(map_.self().id))
+      head.led_for_others = head.led_for_others | record.slots | record.had;
   }
   return head;
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
 #include "base/slots.h"
 #include "commands/command.h"
@@ -12,12 +11,8 @@ namespace quorate::commands {
 
 struct Listing {
   // For SCAN, all that the whole scan covers: a page ends at the first that this node does not serve. For
-  // KEYS, those that are still to be listed, which this node must all serve.
+  // KEYS, slots that this node must all serve.
   SlotSet slots;
-  // For KEYS: the slots that other shards have listed so far, and their keys as elements of the reply.
-  SlotSet done;
-  std::string keys;
-  std::size_t count = 0;
 };
 
 // Of these slots, those that can hold a key which the request's pattern matches.

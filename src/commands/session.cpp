@@ -24,8 +24,7 @@ Session::SubscriptionCounts Session::subscription_counts() const {
 
 std::size_t Session::held_bytes() const {
   return (transaction ? transaction->bytes() : 0) + (subscriptions ? subscriptions->bytes : 0) +
-         (blocked ? blocked->bytes : 0) + (listing ? listing->keys.size() : 0) +
-         (tracking ? tracking->bytes() : 0);
+         (blocked ? blocked->bytes : 0) + (tracking ? tracking->bytes() : 0);
 }
 
 bool is_printable_word(std::string_view text) {

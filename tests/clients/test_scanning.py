@@ -280,6 +280,15 @@ def test_clients_that_keep_their_first_map_list_every_key_after_reshardings(make
             if shards != 3:
                 cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
             said = {(name, "scan"): order(name, "scan") for name in programs}
-            said |= {(name, "keys"): order(name, "keys") for name in listers}
             assert said == dict.fromkeys(said, "ok 300"), shards
-            assert len(set(python.scan_iter())) == len(set(python.keys(target_nodes=python.PRIMARIES))) == 300
+            assert len(set(python.scan_iter())) == 300
+            if shards == 3:
+                assert [order(name, "keys") for name in listers] == ["ok 300"] * 2
+                assert len(python.keys(target_nodes=python.PRIMARIES)) == 300
+            elif shards == 4:
+                assert order("redis-rb", "keys").startswith("error")
+                with pytest.raises(FAILURE, match="use SCAN"):
+                    python.keys(target_nodes=python.PRIMARIES)
+        # Any error of KEYS is fatal to phpredis, so this comes last.
+        for name in listers:
+            assert (said := order(name, "keys")) == "ok 300" or not said.startswith("ok")

@@ -81,6 +81,17 @@ def test_a_command_for_every_shard_is_refused_until_the_connection_has_seen_the_
         assert answer(client, "FLUSHALL") == "OK"
 
 
+def test_a_flush_on_a_new_connection_empties_only_its_own_shard(make_cluster):
+    """The manual states this limit of the protocol, and the gateway as the way round."""
+    cluster = make_cluster(shards=1, replicas=0, spares=1)
+    cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+    keys = [cluster.key(shard) for shard in range(2)]
+    assert [cluster.call("SET", key, 1) for key in keys] == ["OK"] * 2
+    wait_until(lambda: cluster.primary(0).call("FLUSHALL") == "OK", "the flush")
+    assert [cluster.call("EXISTS", key) for key in keys] == [0, 1]
+    assert cluster.add_gateway().call("FLUSHALL") == "OK" and cluster.call("EXISTS", keys[1]) == 0
+
+
 def test_a_map_that_lists_every_shard_is_good_enough_for_counts_and_functions(make_cluster):
     cluster = make_cluster(shards=2, replicas=0)
     with cluster.primary(0).connect() as client:

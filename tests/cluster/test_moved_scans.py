@@ -1,4 +1,4 @@
-"""A client that asks each primary of its map misses no key, however old that map is."""
+"""A client that asks each primary of its map misses no key, however old that map is. KEYS repeats none either."""
 
 import shutil
 import threading
@@ -35,6 +35,14 @@ def list_keys(client):
     return client.call("KEYS", "*")
 
 
+def list_own_keys(client):
+    return client.pipeline([("MULTI",), ("KEYS", "*"), ("EXEC",)])[2][0]
+
+
+def names_the_way_out(reply):
+    return isinstance(reply, Error) and "use SCAN, or send KEYS through a gateway" in str(reply)
+
+
 def gather(nodes, ask):
     """Asks the nodes in turn, each over a new connection. Gives all that they list, or the first error."""
     keys = set()
@@ -43,6 +51,7 @@ def gather(nodes, ask):
             if isinstance(part := ask(client), Error):
                 return part
         assert len(part) == len(set(part))
+        assert ask is not list_keys or keys.isdisjoint(part)
         keys.update(part)
     return keys
 
@@ -56,7 +65,8 @@ def test_an_old_map_covers_every_key_also_after_a_restart_and_a_hand_over(make_c
 
     def check():
         for nodes in maps:
-            assert gather(nodes, scan) == gather(nodes, list_keys) == KEYS
+            assert gather(nodes, scan) == KEYS
+            assert names_the_way_out(gather(nodes, list_keys))
 
     check()
     cluster.stop()
@@ -93,9 +103,9 @@ def test_a_node_that_restarts_and_leads_another_shard_still_scans_its_old_slots(
     cluster = filled(make_cluster, shards=2, replicas=0, spares=1)
     old_map = [cluster.primary(0), cluster.primary(1)]
     restart_and_move(cluster, *old_map, emptied)
-    assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
+    assert gather(old_map, scan) == set(scan(cluster.primary(1))) == KEYS
     assert sorted(list_keys(cluster.primary(0))) == sorted(key for key in KEYS if cluster.shard_of(key) == 0)
-    assert sorted(list_keys(cluster.primary(1))) == sorted(KEYS)
+    assert names_the_way_out(list_keys(cluster.primary(1)))
 
 
 @pytest.mark.parametrize("emptied", [False, True])
@@ -103,7 +113,20 @@ def test_a_node_that_restarts_and_follows_another_shard_still_lists_its_old_slot
     cluster = filled(make_cluster, shards=2, replicas=1, spares=1, racks=5)
     old_map = [cluster.primary(0), cluster.primary(1)]
     restart_and_move(cluster, old_map[0], cluster.replicas(1)[0], emptied)
-    assert gather(old_map, scan) == gather(old_map, list_keys) == KEYS
+    assert gather(old_map, scan) == KEYS
+    assert names_the_way_out(gather(old_map, list_keys))
+
+
+def test_keys_is_refused_at_a_node_whose_shard_was_merged_into_the_one_that_it_now_follows(make_cluster):
+    cluster = filled(make_cluster, shards=2, replicas=1, racks=4)
+    old_map = [cluster.primary(0), cluster.primary(1)]
+    reshard(cluster, 1)
+    (merged,) = set(old_map) - set(cluster.copies(0))
+    assert list_keys(merged).code == "CLUSTERDOWN"
+    cluster.stop(list(set(cluster.nodes) - {merged, *cluster.copies(0)}))
+    replace(cluster, 0, cluster.replicas(0)[0], merged)
+    assert sorted(list_keys(cluster.primary(0))) == sorted(KEYS)
+    assert names_the_way_out(list_keys(merged))
 
 
 def test_a_node_that_only_followed_a_shard_does_not_list_it_once_it_leads_another(make_cluster):
@@ -146,11 +169,9 @@ def test_a_scan_goes_on_through_slots_that_leave_and_takes_its_options_along(mak
         )
         # A map that was fetched on this connection need not be the one by which the client scans.
         assert len(client.call("CLUSTER", "SLOTS")) == 2
-        replies = client.pipeline(
-            [("KEYS", moved), ("PING",), ("KEYS", "trip:149?"), ("SCAN", 0, "COUNT", 0)]
-        )
-        assert replies[:2] == [[moved], "PONG"]
-        assert sorted(replies[2]) == [f"trip:149{n}" for n in range(10)]
+        kept = min(key for key in KEYS if cluster.shard_of(key) == 0)
+        replies = client.pipeline([("KEYS", moved), ("PING",), ("KEYS", kept), ("SCAN", 0, "COUNT", 0)])
+        assert names_the_way_out(replies[0]) and replies[1:3] == ["PONG", [kept]]
         assert replies[3].code == "ERR"
 
 
@@ -160,13 +181,13 @@ def test_a_flush_and_a_transaction_stay_on_their_shard(make_cluster):
         reshard(cluster, 2)
         moved = set(cluster.primary(1).call("KEYS", "*"))
         assert 0 < len(moved) < len(KEYS)
-        assert set(list_keys(client)) == KEYS
+        assert set(scan(client)) == KEYS
         assert client.call("FLUSHALL").code == "CLUSTERDOWN"
-        assert set(client.pipeline([("MULTI",), ("KEYS", "*"), ("EXEC",)])[2][0]) == KEYS - moved
+        assert set(list_own_keys(client)) == KEYS - moved
         assert len(client.call("CLUSTER", "SLOTS")) == 2
         wait_until(lambda: client.call("FLUSHALL") == "OK")
         assert client.call("DBSIZE") == 0
-        assert set(list_keys(client)) == moved
+        assert set(scan(client)) == moved
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -176,7 +197,8 @@ def test_a_scan_fails_if_the_new_owner_does_not_answer(make_cluster, fault):
     reshard(cluster, 3)
     assert gather(old_map, scan) == KEYS
     getattr(cluster.primary(2), fault)()
-    assert gather(old_map, scan).code == gather(old_map, list_keys).code == "TRYAGAIN"
+    assert gather(old_map, scan).code == "TRYAGAIN"
+    assert names_the_way_out(gather(old_map, list_keys))
 
 
 def test_a_user_who_may_not_scan_learns_no_key_of_another_shard(make_cluster):

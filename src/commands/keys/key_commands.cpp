@@ -210,11 +210,8 @@ void keys(Call& call) {
   const std::optional<Slot> slot = slot_of_pattern(call[1]);
   const std::optional<SlotSet> slots = listing ? listing->slots : slots_to_cover(call, slot);
   if (!slots) return;
-  if (listing) {
-    if (!(*slots - call.db.served()).empty()) return call.fail(text_of(resp::Reason::kScanElsewhere));
-    call.reply.raw(listing->keys);
-    count = listing->count;
-  }
+  if (listing && !(*slots - call.db.served()).empty())
+    return call.fail(text_of(resp::Reason::kScanElsewhere));
   slots->for_each([&](Slot each) {
     for (std::uint64_t cursor = 0; call.db.count(each) != 0 && !call.reply.overflowed();) {
       cursor = call.db.scan_slot(each, cursor, visit);
@@ -348,7 +345,7 @@ constexpr Command kKeyCommands[] = {
      "cursor [MATCH pattern] [COUNT count] [TYPE type]",
      "Lists the keys of this node's present and former slots, a few at a time.", refine_scan},
     {"keys", 2, kRead | kDangerous | kListsKeys, kKeyGroup, kNoKeys, keys, "pattern",
-     "Lists all matching keys of this node's present and former slots.", refine_keys},
+     "Lists all matching keys of this node's shard.", refine_keys},
     {"randomkey", 1, kRead, kKeyGroup, kNoKeys, randomkey, "", "Returns one of this shard's keys at random."},
     {"dbsize", 1, kRead | kFast | kOnReplicas | kDuringRestore | kForEveryShard, kKeyGroup, kNoKeys, dbsize,
      "", "Counts this shard's keys."},

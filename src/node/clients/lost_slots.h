@@ -2,10 +2,11 @@
 // node since, and the client may ask their new owner too early or never. A command with no key can get no
 // MOVED, and the node cannot see the map's age.
 //
-// So SCAN and KEYS list the slots that have left too (see reads::Lister). A flush cannot be passed on, since
-// the new owner would lose writes that came after its own flush. A connection that is older than the loss is
-// sent back for the map instead. So is any connection at the new owner until it serves the slots, since maps
-// name it once the old owner has given them up. SCAN and KEYS get the same while they are not passed on.
+// So SCAN lists the slots that have left too, and KEYS is refused (see reads::Lister). A flush cannot be
+// passed on, since the new owner would lose writes that came after its own flush. A connection that is older
+// than the loss is sent back for the map instead. So is any connection at the new owner until it serves the
+// slots, since maps name it once the old owner has given them up. SCAN and KEYS get the same while they are
+// not passed on.
 //
 // One refusal does while the old map still lists every shard. If it may not, a command for every shard is
 // refused until there is evidence of a newer map, since many clients repeat it by the map that they have.

@@ -1,7 +1,5 @@
 #include "node/reads/lister.h"
 
-#include <fmt/core.h>
-
 #include "commands/listing.h"
 #include "commands/parts.h"
 #include "node/clients/dispatcher.h"
@@ -14,6 +12,23 @@ void end_listing(Connection& client, std::size_t request_size) {
   client.listing.reset();
   client.extras().answered_input = request_size;
   client.waiting_since = kNever;
+}
+
+// A client that asks every primary would get these slots' keys from another node too.
+bool could_repeat(const SlotSet& slots, const replication::View& view, const cluster::Routing& routing) {
+  const SlotSet own = view.incoming ? view.slots | view.incoming->slots : view.slots;
+  return !(slots - own).empty() || !(slots & routing.led_for_others).empty();
+}
+
+LateAnswer refuse_repeats(Connection& client, std::size_t size) {
+  return [&client, size](resp::Writer& reply, Instant) {
+    reply.error(
+        "ERR KEYS could repeat or miss keys here, since slots have left this node or it has led another "
+        "shard; "
+        "use SCAN, or send KEYS through a gateway");
+    end_listing(client, size);
+    return std::nullopt;
+  };
 }
 
 }  // namespace
@@ -37,16 +52,17 @@ LateAnswer Lister::list(Connection& client, const commands::Prepared& request, s
   const bool paged = command.has(commands::kPaged);
   if (!client.listing) client.listing = std::make_unique<commands::Listing>();
   // This node may have learned of more slots since the request was first offered.
-  client.listing->slots = slots_to_list(command, request.args, covered) - client.listing->done;
+  const SlotSet& slots = client.listing->slots = slots_to_list(command, request.args, covered);
+  const cluster::Routing& routing = router_.routing();
+  if (!paged && view == nullptr) return refuse(client, bytes.size());
+  if (!paged && could_repeat(slots, *view, routing)) return refuse_repeats(client, bytes.size());
 
   const bool leads = replica_.leading();
   const SlotSet served = leads ? executor_.parts().db.served() : SlotSet();
-  const SlotSet& slots = client.listing->slots;
   const std::optional<Slot> next = next_slot_to_list(command, request.args, paged ? slots : slots - served);
   if (leads && (!next || served.contains(*next))) return {};
 
-  const cluster::Routing& routing = router_.routing();
-  const Shard* const shard = shard_to_ask(next, covered);
+  const Shard* const shard = shard_to_ask(paged ? next : std::nullopt, covered);
   client.waiting_since = std::min(client.waiting_since, now);
   const Instant give_up_at = client.waiting_since + router_.options().hold_time;
   if (now >= give_up_at || (shard != nullptr && shard->state == Shard::State::kDown))
@@ -96,35 +112,15 @@ std::optional<Instant> Lister::await(Connection& client, const Question& questio
     if (stands && now < question.give_up_at) return question.give_up_at;
     // A page may only have waited behind another client's KEYS.
     if (!stands || !question.paged) question.line.close();
-  } else if (exchange.answer->answered != question.size) {
+  } else if (exchange.answer->answered != question.size ||
+             (!question.paged && exchange.replies.starts_with('*') &&
+              exchange.answer->listed != client.listing->slots)) {
     if (now < question.retry_at) return question.retry_at;
-  } else if (question.paged || !exchange.replies.starts_with('*')) {
+  } else {
     reply.raw(exchange.replies);
     end_listing(client, question.size);
-  } else {
-    take_keys(client, question, reply);
   }
   return std::nullopt;
-}
-
-void Lister::take_keys(Connection& client, const Question& question, resp::Writer& reply) {
-  commands::Listing& listing = *client.listing;
-  std::string_view keys = question.exchange->replies;
-  resp::Token header;
-  resp::read_token(keys, header);
-  listing.keys += keys;
-  listing.count += header.integer;
-  listing.done = listing.done | question.exchange->answer->listed;
-  client.waiting_since = kNever;
-  if (const std::size_t most = executor_.options().max_reply_bytes; listing.keys.size() > most) {
-    reply.error(fmt::format("ERR The reply would exceed {} bytes", most));
-  } else if ((listing.slots - listing.done).empty()) {
-    reply.array(listing.count);
-    reply.raw(listing.keys);
-  } else {
-    return;
-  }
-  end_listing(client, question.size);
 }
 
 // A client that takes another node for a primary should fetch the map.

@@ -1,9 +1,10 @@
-// Makes a direct client's SCAN and KEYS cover every slot for which some map may list this node, as LostSlots
+// Makes a direct client's SCAN cover every slot for which some map may list this node, as LostSlots
 // gives them. What this node does not serve is listed by its present owner, over the links for reads. So a
 // client that asks each primary of its map misses no key, however old that map is.
 //
-// A page of SCAN comes whole from the shard that serves its first slot. KEYS asks one shard after another,
-// and this node last. The request stays in its client's input, and is offered again after each step.
+// A page of SCAN comes whole from the shard that serves its first slot. KEYS may not repeat keys as SCAN
+// may, so it is refused where it would list another shard's. A request stays in its client's input until it
+// is answered.
 #pragma once
 
 #include "node/clients/lost_slots.h"
@@ -49,7 +50,6 @@ class Lister {
   const Shard* shard_to_ask(std::optional<Slot> slot, const SlotSet& covered) const;
   std::optional<Instant> await(Connection& client, const Question& question, resp::Writer& reply,
                                Instant now);
-  void take_keys(Connection& client, const Question& question, resp::Writer& reply);
   LateAnswer refuse(Connection& client, std::size_t size) const;
 
   Lines& lines_;

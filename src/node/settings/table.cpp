@@ -126,8 +126,8 @@ constexpr Setting kSettings[] = {
      "node's share.",
      kLive},
     {"scan-moved-slots", Switch{&S::scan_moved_slots}, "yes",
-     "Whether SCAN and KEYS at a node also list the slots that have left it, so that a client with an old "
-     "map misses no key.",
+     "Whether SCAN at a node also lists the slots that have left it, and KEYS is refused there, so that a "
+     "client with an old map misses no key.",
      kLive},
     {"maxclients", Count{&S::maxclients, 1, 10'000'000}, "100000",
      "The most client connections, if the descriptor limit allows.", kLive},

@@ -1,4 +1,4 @@
-"""A cluster grows from two shards to three, and later every copy of the third is killed. SCAN and KEYS at the other two primaries
+"""A cluster grows from two shards to three, and later every copy of the third is killed. SCAN at the other two primaries
 must still list those shards' own keys, since a shard that is down fails only its own slots.
 With --control the cluster has three shards from the start."""
 
@@ -23,10 +23,9 @@ with up("--shards", 3 if CONTROL else 2, "--spares", 0 if CONTROL else 3) as (ro
     failures = []
     for port in healthy:
         assert until(lambda: C(port)("SET", own[port][0], 2) == "OK", 20)
-        for listed in (scan(port), C(port)("KEYS", "*")):
-            if isinstance(listed, Error) or not set(own[port]) <= set(listed):
-                failures.append(listed if isinstance(listed, Error) else "keys are missing")
+        if isinstance(listed := scan(port), Error) or not set(own[port]) <= set(listed):
+            failures.append(listed if isinstance(listed, Error) else "keys are missing")
 end(
     not failures,
-    f"{len(failures)} of 4 listings failed at primaries that take writes: {sorted(set(failures))}",
+    f"{len(failures)} of 2 scans failed at primaries that take writes: {sorted(set(failures))}",
 )
