@@ -59,11 +59,17 @@ bool Budget::must_watch_sockets() const {
 void Budget::measure(std::size_t descriptors) {
   reading_ = meter_.read(descriptors);
   std::size_t explained = 0;
-  for (const Part& part : parts_) explained += part.held();
-  used_ = std::max(reading_.used(), explained);
+  std::size_t for_input = 0;
+  for (const Part& part : parts_) {
+    explained += part.held();
+    if (part.for_input) for_input += part.for_input();
+  }
+  const std::size_t filled = std::min(for_input, reading_.unread);
+  used_ = std::max(reading_.used() + for_input, explained) - filled;
   const auto charged = static_cast<std::int64_t>(reading_.used());
   if (new_bound_) bound_ = charged + *std::exchange(new_bound_, {});
-  room_ = std::min(static_cast<std::int64_t>(total_ - reserve_of(total_) - used_), bound_ - charged);
+  room_ = std::min(static_cast<std::int64_t>(total_ - reserve_of(total_) - used_),
+                   bound_ - charged - static_cast<std::int64_t>(for_input - filled));
 }
 
 bool Budget::tick(Instant now) {

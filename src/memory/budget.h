@@ -34,6 +34,8 @@ struct Part {
   // for a part that is only shown.
   std::function<void(std::size_t)> allow;
   Rank rank = Rank::kWork;
+  // How much of what it holds is receive buffers, which the kernel charges only as input fills them.
+  std::function<std::size_t()> for_input;
 };
 
 // For one thread.

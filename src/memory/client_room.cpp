@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "memory/receive_pool.h"
+
 namespace quorate::memory {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr std::size_t kEnoughToLogIn = 16 << 10;
 }  // namespace
 
 std::size_t ClientRoom::bytes_per_connection(bool tls) {
-  return kBytesPerConnection + (tls ? kBytesPerTlsSession : 0);
+  return kBytesPerConnection + kFirstReceiveBuffer + (tls ? kBytesPerTlsSession : 0);
 }
 
 void ClientRoom::draw_on(Budget& budget, bool tls, const Count& buffers, const Count& connections) {
@@ -29,7 +31,8 @@ void ClientRoom::draw_on(Budget& budget, bool tls, const Count& buffers, const C
   const std::size_t each = bytes_per_connection(tls);
   budget.add({.name = "connections",
               .held = [connections, each] { return connections() * each; },
-              .allow = [this, each](std::size_t bytes) { most_connections_ = bytes / each; }});
+              .allow = [this, each](std::size_t bytes) { most_connections_ = bytes / each; },
+              .for_input = [connections] { return connections() * kFirstReceiveBuffer; }});
 }
 
 std::vector<std::uint64_t> ClientRoom::choose(std::vector<Holder> holders) {

@@ -57,7 +57,7 @@ Reading ProcessMeter::read(std::size_t descriptors) {
         ::getsockopt(static_cast<int>(next_), SOL_SOCKET, SO_MEMINFO, held.data(), &size) == 0;
     // A Unix socket counts its output only as allocated.
     const std::uint32_t output = std::max(held[SK_MEMINFO_WMEM_QUEUED], held[SK_MEMINFO_WMEM_ALLOC]);
-    note(next_, {is_socket, held[SK_MEMINFO_RMEM_ALLOC] + output});
+    note(next_, {is_socket, held[SK_MEMINFO_RMEM_ALLOC] + output, held[SK_MEMINFO_RMEM_ALLOC]});
   }
   const KernelFigures machine(all_sockets_);
   const std::size_t all =
@@ -70,6 +70,7 @@ void ProcessMeter::note(std::size_t number, Descriptor latest) {
   const Descriptor before = std::exchange(descriptors_[number], latest);
   reading_.sockets += std::size_t{latest.is_socket} - std::size_t{before.is_socket};
   reading_.in_sockets += std::size_t{latest.bytes} - before.bytes;
+  reading_.unread += std::size_t{latest.unread} - before.unread;
 }
 
 std::size_t ProcessMeter::in_socket(int socket) const {

@@ -16,6 +16,7 @@ struct Reading {
   std::size_t process = 0;     // Anonymous and shared memory, and their page tables.
   std::size_t sockets = 0;     // How many.
   std::size_t in_sockets = 0;  // Bytes.
+  std::size_t unread = 0;      // The part of those that is input.
   // The most that sockets can have gained since each was looked at: what the machine's others hold.
   std::size_t unseen = 0;
 
@@ -50,6 +51,7 @@ class ProcessMeter final : public Meter {
   struct Descriptor {
     bool is_socket = false;
     std::uint32_t bytes = 0;
+    std::uint32_t unread = 0;
   };
 
   void note(std::size_t number, Descriptor latest);

@@ -1,2 +1,2 @@
 static_library(http_parser http_parser)
-quorate_layer(net quorate_resp quorate_os lib::absl lib::http_parser lib::openssl lib::uring)
+quorate_layer(net quorate_memory quorate_resp quorate_os lib::absl lib::http_parser lib::openssl lib::uring)

@@ -45,6 +45,7 @@ void Stream::close() {
   if (socket_ && loop_.uring_) loop_.uring_->forget(*this);
   if (loan_ != nullptr) loop_.threads_->close(*this);
   socket_ = {};
+  receive_buffer_.close();
   writing_ = false;
   tls_.reset();
   if (step_) std::exchange(step_, nullptr)->stream = nullptr;
@@ -138,6 +139,7 @@ void Stream::read_now() {
 void Stream::received(std::string_view bytes) {
   if (input_ended_) return;
   all_received_ += bytes.size();
+  receive_buffer_.note_input(fd(), bytes.size());
   if (step_) [[unlikely]] {
     if (bytes.empty() && step_->first) return fail();
     step_->input_ended |= bytes.empty();

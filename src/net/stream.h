@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "net/loop.h"
+#include "net/receive_buffer.h"
 
 namespace quorate::net {
 
@@ -26,6 +27,8 @@ class Stream : Watcher {
 
   // The socket may still be connecting. Output may have been queued before.
   void open(os::Fd socket, std::unique_ptr<TlsSession> tls);
+  // For a client, once it is open: the pool, which must outlast the stream, pays for its receive buffer.
+  void pay_for_input(memory::ReceivePool& pool) { receive_buffer_.open(fd(), pool); }
   // Closes the socket and frees the buffers. No callback follows.
   void close();
   // It is paused, and no further input is on its way from the socket.
@@ -60,6 +63,7 @@ class Stream : Watcher {
   std::size_t unread() const;  // The part of it that the stream has not taken in.
   void offer_backlog();
   void pause_reading(bool paused);
+  void narrow_input(std::size_t bytes) { receive_buffer_.narrow(fd(), bytes); }
   bool input_ended() const { return input_ended_; }
   bool peer_has_closed() const;  // It asks the kernel, and so knows before input_ended() does.
 
@@ -140,6 +144,7 @@ class Stream : Watcher {
   resp::Buffer out_;
   std::size_t sent_ = 0;
   std::size_t released_ = 0;
+  ReceiveBuffer receive_buffer_;
 };
 
 }  // namespace quorate::net

@@ -47,6 +47,10 @@ MemoryKeeper::MemoryKeeper(Parts parts) : parts_(parts) {
                .allow = [this](std::size_t bytes) { parts_.executor.tracker().limit_bytes(bytes); },
                .rank = memory::Rank::kCache});
   budget_.add({.name = "links", .held = [this] { return parts_.links.buffer_bytes(); }});
+  parts_.clients.receive_pool().draw_on(budget_, [this] {
+    const std::uint64_t limit = std::min(parts_.settings.maxmemory, parts_.settings.whole_memory);
+    return limit - std::min<std::uint64_t>(limit, keyspace::Keyspace::used_bytes());
+  });
   parts_.clients.room().draw_on(
       budget_, parts_.settings.tls_for_clients(), [this] { return parts_.clients.counted_bytes(); },
       [this] { return parts_.clients.all().size(); });

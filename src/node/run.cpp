@@ -5,6 +5,7 @@
 
 #include "base/log_words.h"
 #include "commands/keys/digest.h"
+#include "memory/receive_pool.h"
 #include "node/server.h"
 #include "os/clock.h"
 #include "os/log.h"
@@ -42,7 +43,7 @@ NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
   const Address address = settings.bound();
   client_listener = os::listen_tcp(os::Endpoint::resolve(address));
   os::keep_alive(client_listener.get(), kClientKeepAlive);
-  os::start_with_small_buffers(client_listener.get());
+  os::start_with_receive_buffers(client_listener.get(), memory::kFirstReceiveBuffer);
   const auto bus = os::Endpoint::resolve(address.bus());
   link_listener = os::listen_tcp(bus);
   bus_socket = os::bind_udp(bus);

@@ -21,6 +21,12 @@ namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kListenBacklog = 65535;
+constexpr int kUnlocked = 0;
+constexpr int kReceiveBufferLocked = 2;  // SOCK_RCVBUF_LOCK, which the C library's headers lack.
+
+bool set_buffer_locks(int socket, int locks) {
+  return ::setsockopt(socket, SOL_SOCKET, SO_BUF_LOCK, &locks, sizeof locks) == 0;
+}
 
 Endpoint endpoint_from(int (*query)(int, sockaddr*, socklen_t*), int socket) {
   sockaddr_storage storage{};
@@ -187,12 +193,30 @@ void set_option(int socket, int level, int name, int value) {
 
 void limit_window(int socket, int bytes) { set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
 
-void start_with_small_buffers(int listener) {
-  constexpr int kBytes = 16 << 10;
-  constexpr int kUnlocked = 0;
-  if (::setsockopt(listener, SOL_SOCKET, SO_BUF_LOCK, &kUnlocked, sizeof kUnlocked) != 0) return;
-  set_option(listener, SOL_SOCKET, SO_RCVBUF, kBytes / 2);  // The kernel doubles the size, and locks it.
-  set_option(listener, SOL_SOCKET, SO_BUF_LOCK, kUnlocked);
+// A locked listener would offer no window scale, and so no connection's window could ever pass 64 KiB.
+void start_with_receive_buffers(int listener, std::size_t bytes) {
+  if (!set_buffer_locks(listener, kUnlocked)) return;
+  set_option(listener, SOL_SOCKET, SO_RCVBUF,
+             static_cast<int>(bytes / 2));  // The kernel doubles and locks it.
+  set_buffer_locks(listener, kUnlocked);
+}
+
+bool lock_receive_buffer(int socket) { return set_buffer_locks(socket, kReceiveBufferLocked); }
+
+// SO_RCVBUF stops at net.core.rmem_max, which is often 208 KiB. But the kernel makes an unlocked buffer large
+// enough for its low-water mark, which takes about twice the mark.
+void enlarge_receive_buffer(int socket, std::size_t bytes) {
+  set_buffer_locks(socket, kUnlocked);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(std::min<std::size_t>(bytes / 2, INT32_MAX)));
+  lock_receive_buffer(socket);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
+std::size_t receive_buffer_bytes(int socket) {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  ::getsockopt(socket, SOL_SOCKET, SO_RCVBUF, &bytes, &size);
+  return bytes;
 }
 
 void keep_alive(int socket, std::chrono::seconds after) {

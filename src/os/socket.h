@@ -74,12 +74,17 @@ void keep_alive(int socket, std::chrono::seconds after);
 // there was anything to send. Otherwise TCP tries ever more seldom, and is slow to see that a path is back.
 void give_up_after(int socket, std::chrono::seconds limit);
 
-// Limits how much the peer may send that is not read yet, until the kernel next enlarges the buffer. A
-// smaller buffer would instead drop packets that the peer was already allowed to send.
+// Limits how much the peer may send that is not read yet. A smaller buffer would instead drop packets that
+// the peer was already allowed to send.
 void limit_window(int socket, int bytes);
-// The listener's connections begin with a small receive buffer, which the kernel enlarges only as the process
-// reads much from them. Linux before 5.14 could not enlarge it again, so there this does nothing.
-void start_with_small_buffers(int listener);
+// The listener's connections begin with a receive buffer of this size. Linux before 5.14 could not enlarge it
+// again, so there this does nothing.
+void start_with_receive_buffers(int listener, std::size_t bytes);
+// Keeps the kernel from enlarging the buffer by itself. False on Linux before 5.14.
+bool lock_receive_buffer(int socket);
+// For one that is locked. The result may differ from `bytes`, and is within net.ipv4.tcp_rmem.
+void enlarge_receive_buffer(int socket, std::size_t bytes);
+std::size_t receive_buffer_bytes(int socket);
 // Lets TCP send a lost packet again after a few milliseconds, in place of 200. Linux before 6.15 ignores it.
 void retransmit_soon(int socket);
 // Whether it is still connecting, or has had to send again and has had no acknowledgement for this long.

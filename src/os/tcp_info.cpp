@@ -17,6 +17,12 @@ tcp_info info_of(int socket) {
 
 }  // namespace
 
+Duration least_round_trip(int socket) {
+  const tcp_info info = info_of(socket);
+  return std::chrono::microseconds(
+      std::min(info.tcpi_min_rtt, info.tcpi_rtt));  // The first starts at its top.
+}
+
 SegmentCounts segment_counts(int socket) {
   const tcp_info info = info_of(socket);
   return {info.tcpi_data_segs_out,

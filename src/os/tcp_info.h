@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace quorate::os {
 
 struct SegmentCounts {
@@ -12,5 +14,6 @@ struct SegmentCounts {
 
 // Zeros if the socket is no TCP connection.
 SegmentCounts segment_counts(int socket);
+Duration least_round_trip(int socket);  // Likewise.
 
 }  // namespace quorate::os

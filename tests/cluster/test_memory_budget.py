@@ -64,18 +64,24 @@ def test_unfinished_tls_records_count_for_their_clients(make_cluster, folder, th
         server.tls = cluster.tls
         server.start()
 
-    def counted():
-        if through == "node":
-            return int(server.info()["budget_clients"])
-        return server.metric('memory_part_bytes{part="clients"}')
-
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(server.connect()) for _ in range(100)]
         assert all(client.call("PING") == "PONG" for client in clients)
-        wait_until(lambda: counted() < 100 * 8000, "idle clients to count for little")
+        wait_until(lambda: part(server, "clients") < 100 * 8000, "idle clients to count for little")
         for client in clients:
             socket.socket.sendall(client.socket, beginning)  # This bypasses the encryption.
-        wait_until(lambda: counted() >= 100 * 20_000, "the records to count", 20)
+        wait_until(lambda: part(server, "clients") >= 100 * 20_000, "the records to count", 20)
+
+
+def receive_queues(server):
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return [int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(f":{server.port:04X}")]
+
+
+def part(server, name):
+    if hasattr(server, "rack"):
+        return int(server.info()[f"budget_{name}"])
+    return server.metric(f'memory_part_bytes{{part="{name}"}}')
 
 
 @pytest.mark.parametrize("through", ["node", "gateway"])
@@ -88,13 +94,52 @@ def test_the_kernel_takes_little_of_a_burst_before_the_server_runs(make_cluster,
         assert all(client.call("PING") == "PONG" for client in clients)
         server.pause()
         sent = [client.socket.send(request) for client in clients]
-        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        queued = receive_queues(server)
         server.resume()
-        queued = [int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(f":{server.port:04X}")]
         assert 0 < max(queued) < 40_000
         for client, count in zip(clients, sent, strict=True):
             client.socket.sendall(request[count:])
             assert client.read() == "OK"
+
+
+@pytest.mark.parametrize("through", ["node", "gateway"])
+def test_a_receive_buffer_grows_for_large_requests_and_counts_until_its_close(make_cluster, through):
+    cluster = make_cluster(shards=1, replicas=0)
+    server = cluster.primary() if through == "node" else cluster.add_gateway()
+    before = part(server, "receive_buffers")
+    with server.connect() as client:
+        assert client.pipeline([("GET", "key")] * 10) == [None] * 10
+        assert part(server, "receive_buffers") == before
+        assert client.call("EXISTS", "x" * 1_000_000) == 0
+        paid = part(server, "receive_buffers") - before
+    assert paid > 20_000
+    wait_until(lambda: part(server, "receive_buffers") == before, "its return")
+
+
+@pytest.mark.slow  # Under a sanitizer, most of a process's memory is the sanitizer's.
+@pytest.mark.parametrize("through", ["node", "gateway"])
+def test_a_burst_on_thousands_of_busy_connections_stays_within_the_memory(
+    make_cluster, in_container, through
+):
+    cluster = make_cluster(shards=1, replicas=0, start=False)
+    (node,) = cluster.nodes
+    if through == "node":
+        node.wrapper = in_container(TOTAL)
+    cluster.start()
+    cluster.create(1, 0)
+    server = node if through == "node" else cluster.add_gateway(memory=TOTAL >> 20)
+    if through == "node":
+        assert any(node.call("SET", number, "v" * 1_000_000) != "OK" for number in range(TOTAL >> 20))
+    request = b"*2\r\n$6\r\nEXISTS\r\n$100000\r\n" + b"x" * 100_000 + b"\r\n"
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(server.connect()) for _ in range(3000)]
+        assert all(client.call("EXISTS", "x" * 100_000) == 0 for client in clients)
+        server.pause()
+        sent = [client.socket.send(request[:-1]) for client in clients]
+        held = peak_memory(server) + sum(receive_queues(server))
+        server.resume()
+        assert min(sent) > 0 and held < TOTAL
+    wait_until(lambda: server.call("PING") == "PONG", "an answer")
 
 
 def is_too_small(cluster):

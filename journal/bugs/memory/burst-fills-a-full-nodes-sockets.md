@@ -12,7 +12,7 @@
 
 **Test.** `test_the_kernel_takes_little_of_a_burst_before_the_server_runs`.
 
-**Still open.** Connections that have carried large requests have large buffers again. `memory_burst_on_busy_connections_fills_a_full_nodes_sockets` shows that.
+**The rest.** Connections that had carried large requests had large buffers again, until [each buffer was paid for](../../decisions/receive-buffers.md). `test_a_burst_on_thousands_of_busy_connections_stays_within_the_memory` shows that.
 Shrinking such buffers was tried on a pair of loopback sockets, to 8, 16, 32 and 64 KiB, with and without `TCP_WINDOW_CLAMP`. It failed in both ways. Each socket still took 66 to 76 KB, since an empty queue always takes one packet. And the dropped packets stalled the connection for up to 0.4 s, after which seven of the eight carried 0.2 MB/s or less.
 Counting every buffer's size as used would bound the memory, but would close or refuse most idle clients of a full node.
 
@@ -24,5 +24,3 @@ Locking a buffer from the connection's start was tried too, again on one pair of
 | 32 KiB | 25 KB | 272 |
 | 16 KiB | 12 KB | 135 |
 | 8 KiB | 4 KB | 75 |
-
-A node could so lock each connection beyond a number that its budget allows. Such a connection would carry one buffer in each round trip. This has not been built into the node.

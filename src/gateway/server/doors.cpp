@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "commands/keys/digest.h"
+#include "memory/receive_pool.h"
 #include "os/log.h"
 #include "os/socket.h"
 #include "os/unix_socket.h"
@@ -66,7 +67,7 @@ void Doors::open(std::vector<os::Fd> inherited, const Accept& on_client, const A
   if (settings_.address && !tcp_) {
     tcp_ = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
     os::keep_alive(tcp_.get(), kClientKeepAlive);
-    os::start_with_small_buffers(tcp_.get());
+    os::start_with_receive_buffers(tcp_.get(), memory::kFirstReceiveBuffer);
   }
   if (settings_.http_address && !http_)
     http_ = os::listen_tcp(os::Endpoint::resolve(*settings_.http_address));

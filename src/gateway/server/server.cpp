@@ -64,6 +64,7 @@ class Server {
     budget_.add({.name = "links",
                  .held = [&replies] { return replies.held(); },
                  .allow = [&replies](std::size_t bytes) { replies.allow(bytes); }});
+    sockets_.receive_pool.draw_on(budget_, [] { return 0; });
     gateway_.clients().room().draw_on(
         budget_, settings_.tls_for_clients.has_value(), [this] { return gateway_.clients().memory(); },
         [this] { return gateway_.clients().open(); });

@@ -50,7 +50,7 @@ class Sockets::Connection final : public Socket, public net::Stream {
   bool can_be_passed() const override { return !secure && backlog() <= kLargestPassedInput; }
   bool is_still() const override { return Stream::is_still(); }
   int descriptor() const override { return fd(); }
-  void limit_input_buffer(int bytes) override { os::limit_window(fd(), bytes); }
+  void limit_input_buffer(int bytes) override { narrow_input(bytes); }
   void finish() override {
     user = nullptr;
     turn_after_writes();
@@ -171,6 +171,7 @@ void Sockets::accept(Passed client, std::unique_ptr<net::TlsSession> tls, const 
   Connection& connection = add(false);
   connection.secure = tls != nullptr;
   connection.open(std::move(client.socket), std::move(tls));
+  connection.pay_for_input(receive_pool);
   connection.user = &adopt(connection);
   if (!client.input.empty()) connection.received(client.input);
 }

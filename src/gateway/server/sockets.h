@@ -7,6 +7,7 @@
 
 #include "gateway/core/host.h"
 #include "gateway/server/slow_log.h"
+#include "memory/receive_pool.h"
 #include "net/http.h"
 #include "net/resolver.h"
 #include "net/stream.h"
@@ -48,6 +49,7 @@ class Sockets final : public Host {
   void note_slow(const SlowRequest& request) override { slow_log.add(request); }
 
   SlowLog slow_log;
+  memory::ReceivePool receive_pool;
 
  private:
   class Connection;

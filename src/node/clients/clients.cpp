@@ -120,6 +120,7 @@ void Clients::add(std::unique_ptr<Connection> client, Instant now) {
     past_limit_.push_back(client.get());
   }
   ++stats_.connections_accepted;
+  client->pay_for_input(receive_pool_);
   client->id = ++last_id_;
   client->opened_at = client->map_fetched_at = client->map_shown_at = client->active_at = client->trusted_at =
       now;

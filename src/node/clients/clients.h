@@ -8,6 +8,7 @@
 
 #include "base/connection_quota.h"
 #include "memory/client_room.h"
+#include "memory/receive_pool.h"
 #include "node/clients/connection.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
@@ -54,6 +55,7 @@ class Clients {
     if (room_.is_overdrawn(counted_bytes_)) shed_for_budget(spared);
   }
   memory::ClientRoom& room() { return room_; }
+  memory::ReceivePool& receive_pool() { return receive_pool_; }
   std::size_t counted_bytes() const { return counted_bytes_; }
   static std::size_t memory_of(const Connection& client) {
     const bool plain = !client.transaction && !client.subscriptions && !client.blocked && !client.tracking;
@@ -86,6 +88,7 @@ class Clients {
   Stats& stats_;
   std::size_t descriptors_;
   std::uint64_t last_id_ = 0;
+  memory::ReceivePool receive_pool_;
   ById open_;
   std::vector<Connection*> past_limit_;  // Those with no ordinary place, oldest first.
   std::vector<std::unique_ptr<Connection>> dropped_;

@@ -5,7 +5,6 @@
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
-#include "os/socket.h"
 #include "resp/errors.h"
 
 namespace quorate::node {
@@ -98,7 +97,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     const Instant now = os::now();
     client.claim->pressure.note_input({input, client.taken_in()}, now);
     if (client.authenticated) resends_.scan(*client.claim, client.user_name(), input, now);
-    if (client.claim->must_narrow(scheduler_)) os::limit_window(client.fd(), overload::kNarrowSocket);
+    if (client.claim->must_narrow(scheduler_)) client.narrow_input(overload::kNarrowSocket);
   }
   if (client.ending()) consumed = input.size();
   if (client.claim) client.claim->cursor.advance(consumed, now_);

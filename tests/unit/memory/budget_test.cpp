@@ -6,6 +6,7 @@
 #include <map>
 
 #include "memory/client_room.h"
+#include "memory/receive_pool.h"
 
 namespace quorate::memory {
 namespace {
@@ -38,6 +39,7 @@ class BudgetTest : public ::testing::Test, public Meter {
     Reading reading{.process = (other + freed + cache.held + work.held + buffers) * kMega,
                     .unseen = unseen * kMega};
     for (const auto& [socket, held] : sockets) reading.in_sockets += held * kMega;
+    reading.unread = unread * kMega;
     return reading;
   }
   std::size_t in_socket(int socket) const override {
@@ -46,7 +48,7 @@ class BudgetTest : public ::testing::Test, public Meter {
   void abandon(int socket) override { sockets.erase(socket); }
   void return_freed_memory() override { freed = 0; }
 
-  std::size_t other = 0, freed = 0, buffers = 0, unseen = 0, looked_at = 0;
+  std::size_t other = 0, freed = 0, buffers = 0, unseen = 0, unread = 0, looked_at = 0;
   std::map<int, std::size_t> sockets;
   Drawer cache, work;
   Instant now{1h};
@@ -95,6 +97,33 @@ TEST_F(BudgetTest, AFloodIsClosedBeforeItExhaustsALittleRoom) {
   read_anew();
   EXPECT_FALSE(budget.exhausted());
   EXPECT_TRUE(room.is_overdrawn(0));
+}
+
+TEST_F(BudgetTest, ReceiveBuffersCountOnceWhetherTheyAreEmptyOrFull) {
+  ReceivePool pool;
+  pool.draw_on(budget, [] { return 0; });
+  pool.take(100 * kMega);
+  read_anew();
+  EXPECT_EQ(budget.room(), 860 * kMega);
+  sockets[1] = unread = 60;
+  read_anew();
+  EXPECT_EQ(budget.room(), 860 * kMega);
+  budget.bound_room(50 * kMega);
+  read_anew();
+  EXPECT_EQ(budget.room(), 10 * kMega);
+}
+
+TEST_F(BudgetTest, ReceiveBuffersGetAQuarterOfTheRoomThatDataWillNotNeed) {
+  ReceivePool pool;
+  pool.draw_on(budget, [] { return 800 * kMega; });
+  for (int turn = 0; turn < 1000; ++turn) {
+    read_anew();
+    pool.take(pool.offer());
+  }
+  EXPECT_NEAR(budget.used(), 40 * kMega, 1 << 10);
+  other = 100;
+  read_anew();
+  EXPECT_EQ(pool.offer(), 0U);
 }
 
 TEST_F(BudgetTest, TakesNoMoreThanTheMachineHas) {
