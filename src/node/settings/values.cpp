@@ -49,9 +49,14 @@ std::optional<std::uint64_t> parse_bytes(std::string_view text) {
                        {"mb", 0x1p20},
                        {"gb", 0x1p30},
                        {"tb", 0x1p40},
+                       {"ki", 0x1p10},
+                       {"mi", 0x1p20},
+                       {"gi", 0x1p30},
+                       {"ti", 0x1p40},
                        {"kib", 0x1p10},
                        {"mib", 0x1p20},
                        {"gib", 0x1p30},
+                       {"tib", 0x1p40},
                        {"%", percent}});
 }
 

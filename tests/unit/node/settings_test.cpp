@@ -38,6 +38,7 @@ TEST(SettingsTest, TakesLinesAsPeopleWriteThem) {
   EXPECT_EQ(find_setting("join")->show(settings), "a:1 [::1]:2 b:3");
   EXPECT_EQ(settings.rack, "r#1");
   EXPECT_TRUE(settings.tls_auth_clients);
+  EXPECT_EQ(parsed("maxmemory 20Gi").maxmemory, 20ULL << 30);
 }
 
 TEST(SettingsTest, NamesTheLineAndWhatItExpected) {
