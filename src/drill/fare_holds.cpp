@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/retry.h"
+#include "resp/fate.h"
 
 namespace quorate::drill {
 namespace {
@@ -41,6 +42,17 @@ check::Operation hold_request(const std::string& rider, const std::string& trip)
 
 bool was_answered(const check::Operation& attempt) { return attempt.outcome == check::Outcome::kDone; }
 
+// No standby can tell a first send from a repeat, but its client can. So the refusal inside such an INDOUBT
+// is judged like any other, and nothing may have run.
+void judge_as_first_send(check::Operation& attempt) {
+  if (attempt.outcome != check::Outcome::kUnknown) return;
+  const std::string& error = attempt.replies.at(0);
+  if (const auto cause = resp::cause_of_doubt(resp::Refusal::worded(resp::reason_of(error), error))) {
+    attempt.outcome = check::Outcome::kRefused;
+    attempt.replies = {cause->text};
+  }
+}
+
 bool was_refused_by_role(const check::Operation& attempt) {
   return attempt.outcome == check::Outcome::kRefused &&
          is_kind_of(resp::reason_of(attempt.replies.at(0)), resp::Reason::kStandbyWrite);
@@ -74,6 +86,7 @@ void FareHolds::run_client(const std::stop_token& stop, std::size_t region,
       Hold& hold = holds.emplace_back(Hold{region, fmt::format("{:016x}", random()), os::now()});
       const check::Operation request = hold_request(servers.size() == 1 ? any_rider() : rider, hold.trip);
       session.perform(server, attempt = request, true);
+      judge_as_first_send(attempt);
       hold.attempt = attempt;
       if (holds.size() > 1 || attempt.outcome == check::Outcome::kRefused || !random.chance(0.2)) continue;
       // A client that has lost its connection sends the hold again, and gets the stored reply.
