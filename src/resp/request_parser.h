@@ -13,8 +13,10 @@ namespace quorate::resp {
 // A command's name and arguments.
 using Args = std::span<const std::string_view>;
 
+inline constexpr std::size_t kMaxArguments = 1 << 20;
+
 struct RequestLimits {
-  std::size_t arguments = 1 << 20;
+  std::size_t arguments = kMaxArguments;
   std::size_t argument_bytes = 512 << 20;
   std::size_t request_bytes = 1 << 30;
   std::size_t inline_bytes = 64 << 10;

@@ -17,6 +17,7 @@ using resp::Reason;
 using Status = resp::RequestParser::Status;
 
 constexpr std::size_t kLargestPreview = 512;
+constexpr std::size_t kGatewaysWords = 5;  // GATEWAY FOR and TAGGED, with their arguments.
 constexpr std::size_t kLargestBrief = 512;
 constexpr std::size_t kMaxTimedTogether = 8;
 constexpr Duration kCostWorthTelling = 30us;
@@ -114,7 +115,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
 }
 
 std::size_t Dispatcher::run_requests(Connection& client, std::string_view input) {
-  const resp::RequestLimits limits{.argument_bytes = settings_.largest_request(),
+  const resp::RequestLimits limits{.arguments = resp::kMaxArguments + (client.gateway ? kGatewaysWords : 0),
+                                   .argument_bytes = settings_.largest_request(),
                                    .request_bytes = settings_.largest_request()};
   // Writers that have waited go before one that comes just as their hold ends.
   if (!scheduler_.empty() && !scheduler_.has_next()) scheduler_.hold_writes(now_ < writes_held_until());
