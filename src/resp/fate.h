@@ -21,6 +21,14 @@ inline Refusal as_told(const Refusal& cause, Fate fate) {
   return stands ? cause : refused_repeat(cause.text);
 }
 
+// The opposite, for a gateway: the cause, if a node has told it as that of a request in doubt.
+inline std::optional<Refusal> cause_of_doubt(const Refusal& told) {
+  if (told.reason != Reason::kInDoubt) return std::nullopt;
+  const std::string_view cause = root_error(told.text);
+  if (cause.size() == told.text.size()) return std::nullopt;
+  return Refusal::worded(reason_of(cause), cause);
+}
+
 // A gateway answers such a refusal with another send, and vouches for nothing if it gives up. So a node tells
 // it only the fate of this send.
 constexpr bool is_left_to_gateway(Reason reason) {

@@ -41,9 +41,9 @@ std::optional<Refusal> Admission::earlier_refusal(const Client& client, const Ne
     return !(refusal.slot && router_.has_moved(*refusal.slot)) &&
            !(refusal.reason == Reason::kOutOfMemory && need.may_overtake);
   };
-  const Refusal* earlier =
-      need.slot ? nullptr : client.order_->any_refusal_before(client.position, holds_back);
-  if (earlier == nullptr) earlier = client.order_->refusal_before(client.position, need.slot);
+  const Refusal* const earlier = need.slot
+                                     ? client.order_->refusal_before(client.position, need.slot)
+                                     : client.order_->refusal_that_counts(client.position, {}, holds_back);
   if (earlier == nullptr) return std::nullopt;
   if (need.slot && router_.has_moved(*need.slot)) return Refusal{Reason::kMoved, need.slot};
   if (!holds_back(*earlier)) return std::nullopt;

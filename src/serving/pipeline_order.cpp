@@ -29,14 +29,22 @@ const Refusal* PipelineOrder::refusal_before(std::uint64_t position, std::option
   return position < of_all_slots_.until && !own_decides ? &of_all_slots_.refusal : own;
 }
 
-const Refusal* PipelineOrder::any_refusal_before(std::uint64_t position,
-                                                 absl::FunctionRef<bool(const Refusal&)> counts) const {
-  const Refusal* lowest = nullptr;
-  for (const auto& [slot, earlier] : by_slot_) {
-    if (position < earlier.until && (lowest == nullptr || slot < *lowest->slot) && counts(earlier.refusal))
-      lowest = &earlier.refusal;
+// The order of the table differs between runs, so the lowest slot is chosen.
+const Refusal* PipelineOrder::refusal_that_counts(std::uint64_t position, std::optional<Slot> slot,
+                                                  absl::FunctionRef<bool(const Refusal&)> counts) const {
+  const Refusal* found = nullptr;
+  const auto consider = [&](const Earlier& earlier) {
+    if (position < earlier.until && (found == nullptr || earlier.refusal.slot < found->slot) &&
+        counts(earlier.refusal))
+      found = &earlier.refusal;
+  };
+  if (!slot) {
+    for (const auto& [each, earlier] : by_slot_) consider(earlier);
+  } else if (const auto own = by_slot_.find(*slot); own != by_slot_.end()) {
+    consider(own->second);
   }
-  return lowest;
+  if (found == nullptr) consider(of_all_slots_);
+  return found;
 }
 
 bool PipelineOrder::follows_refused_key(std::uint64_t position, Slot slot,

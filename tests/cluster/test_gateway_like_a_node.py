@@ -210,3 +210,14 @@ def test_a_subscriber_to_notifications_counts_once(make_cluster):
         for channel in "__keyevent@0__:expired", "__keyspace@0__:k":
             assert subscriber.call("SUBSCRIBE", channel)[0] == "subscribe"
             assert gateway.call("PUBSUB", "NUMSUB", channel) == [channel, 1]
+
+
+def test_a_gateway_takes_as_many_arguments_as_a_node(make_cluster):
+    cluster, most = make_cluster(shards=1, replicas=0), 1 << 20
+    for key, server in ("a", cluster.primary()), ("b", cluster.add_gateway()):
+        with server.connect(timeout=120) as client:
+            head = f"*{most}\r\n$5\r\nRPUSH\r\n$1\r\n{key}\r\n"
+            client.socket.sendall(head.encode() + b"$1\r\nx\r\n" * (most - 2))
+            assert client.read() == most - 2
+            client.socket.sendall(f"*{most + 1}\r\n".encode())
+            assert "Protocol error" in client.read()

@@ -121,7 +121,8 @@ def test_a_repeat_is_in_doubt_while_nobody_can_look_for_its_token(make_cluster):
         with server.connect() as client:
             wait_until(lambda: client.call("INCR", "a").code == "TRYAGAIN", "the shard to be down")
             assert client.call(*charge).code == "INDOUBT"
-            assert client.pipeline([("MULTI",), charge, ("EXEC",)])[-1].code == "INDOUBT"
+            for watch in [], [("WATCH", "a")]:
+                assert client.pipeline([*watch, ("MULTI",), charge, ("EXEC",)])[-1].code == "INDOUBT"
 
 
 def test_a_refusal_that_another_client_got_does_not_answer_a_repeat(make_cluster):
@@ -162,13 +163,16 @@ def spoiled(charge):
     yield [("WATCH", "{a}w"), ("INCR", "{a}w"), ("MULTI",), charge, ("EXEC",)], None
 
 
-def test_a_transaction_that_cannot_run_is_in_doubt_if_it_holds_a_repeat(make_cluster):
-    server = make_cluster(shards=1, replicas=0).primary()
+@pytest.mark.parametrize("direct", [True, False])
+def test_a_transaction_that_cannot_run_is_in_doubt_if_it_holds_a_repeat(make_cluster, direct):
+    cluster = make_cluster(shards=1, replicas=0)
+    server = cluster.primary() if direct else cluster.add_gateway()
     charge = ("ONCE", "{a}token", 600_000, "INCR", "{a}n")
     with server.connect() as client:
         for requests, code in spoiled(charge):
             reply = client.pipeline(requests)[-1]
-            assert getattr(reply, "code", reply) == code, requests
+            # A gateway sends no transaction that is at fault, so nobody looks for its token.
+            assert getattr(reply, "code", reply) == (code if direct or not code else "INDOUBT"), requests
         assert client.call(*charge) == 1
         for requests, _ in spoiled(charge):
             assert client.pipeline(requests)[-1].startswith("INDOUBT It may have run before"), requests
@@ -231,3 +235,16 @@ def test_a_primary_that_may_have_been_replaced_does_not_vouch_for_a_token(make_c
             replica.pause()
         client.send(requests[-1])
         assert client.read().code == "INDOUBT"
+
+
+def test_a_repeat_whose_login_has_lapsed_is_in_doubt_at_a_gateway(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.primary(), cluster.add_gateway()
+    charge = ("ONCE", "{a}token", 600_000, "APPEND", "{a}s", "x" * 2_000_000)  # It needs a link of its own.
+    assert node.call(*charge) == 2_000_000
+    assert node.call("ACL", "SETUSER", "app", "on", ">old", "~*", "+@all") == "OK"
+    with gateway.connect() as client:
+        assert client.pipeline([("AUTH", "app", "old"), ("GET", "a")]) == ["OK", None]
+        assert node.call("ACL", "SETUSER", "app", ">new", "<old") == "OK"
+        reply = client.call(*charge)
+    assert reply == 2_000_000 or reply.startswith("INDOUBT It may have run before")

@@ -24,8 +24,9 @@ std::int64_t integer_of(std::string_view reply) {
   return token.integer;
 }
 
-bool Call::has_once() const {
-  return command.has(commands::kRunsTransaction) ? client.transaction->has_once : command.keys.inner_at != 0;
+void Call::refuse(const resp::Refusal& cause) const {
+  write_refusal(client, cause, has_once ? resp::Fate::kUnknown : resp::Fate::kNotRun, reply);
+  minds_fate = true;
 }
 
 Command& Call::blank() const {
@@ -35,7 +36,7 @@ Command& Call::blank() const {
   const bool publishes = command.has(commands::kPublishes);
   request.publishes = publishes;
   request.runs_others = command.has(commands::kRunsOthers);
-  request.has_once = command.keys.inner_at != 0;
+  request.has_once = has_once;
   request.flushes = command.has(commands::kFlushes);
   request.only_if_repeat = only_if_repeat;
   request.tracked = client.tracking && Caches::covers(*this);
@@ -69,13 +70,14 @@ bool Call::is_brief(const Command& request) const {
 void Call::submit(Command& request) const {
   request.tracked &= !request.blocks() && !request.hasty;
   if (request.hasty) return parts.forwarder.submit(client, request);
-  if (!unless_repeat.empty()) [[unlikely]] {
-    Requests::holding(request).trouble.unless_repeat =
-        std::make_unique<resp::Refusal>(as_worded(resp::reason_of(unless_repeat), unless_repeat));
-  }
-  if (client.refusals) [[unlikely]] {
-    client.refusals->judge(Requests::holding(request), client.position);
-    if (client.refusals->ends_by(client.position)) client.refusals.reset();
+  if (unless_repeat) [[unlikely]]
+    Requests::holding(request).trouble.unless_repeat = std::make_unique<resp::Refusal>(*unless_repeat);
+  if (client.refusals_or_null) [[unlikely]] {
+    if (!client.is_behind_refusal()) {
+      client.refusals_or_null.reset();
+    } else if (!QUORATE_BROKEN("N7_oom_input")) {
+      client.hold_back(Requests::holding(request), client.position);
+    }
   }
   if (!request.blocks()) request.began_at = now + parts.dialler.host.stalled();
   if (!is_brief(request)) {

@@ -35,14 +35,18 @@ struct Call {
   resp::Writer& reply;
   bool put_off = false;  // The handler runs again when the client's wait is over.
   bool only_if_repeat = false;
-  std::string_view unless_repeat = {};  // See Request::Trouble.
+  std::optional<resp::Refusal> unless_repeat = {};  // See Request::Trouble.
+  // It is a ONCE, or the EXEC of a transaction that has one. An earlier attempt may then have run.
+  bool has_once = false;
+  mutable bool minds_fate = false;  // What is in `reply` may be told to such a call.
 
   std::size_t size() const { return args.size(); }
   std::string_view operator[](std::size_t index) const { return args[index]; }
   bool is(std::size_t index, std::string_view lower_case) const {
     return commands::is_word(args[index], lower_case);
   }
-  void fail(std::string_view error) const { reply.error(error); }
+  void refuse(const resp::Refusal& cause) const;
+  void fail(std::string_view error) const { refuse(resp::Refusal::worded(resp::Reason::kOther, error)); }
   ShardIndex shard() const { return slot == kNoSlot ? parts.map.home() : parts.map.owner(slot); }
 
   // A request for the call's slot, of the kind that its command is, with the given arguments or its own.
@@ -52,7 +56,6 @@ struct Call {
   Command& aside(ShardIndex shard, std::initializer_list<std::string_view> words) const;
   // Its reply is the call's.
   void send(Command& request) const;
-  bool has_once() const;  // It is a ONCE, or the EXEC of a transaction that has one.
   // Their replies are combined into the call's.
   void send_all(std::span<Command* const> requests, Combine combine) const;
   // Puts the call off until `take` has had their replies, of which the client sees nothing.

@@ -69,26 +69,8 @@ bool Client::has_room_for(Ticket ticket, std::size_t reply_bytes) const {
   return clients.has_room_for(*this, ticket, reply_bytes);
 }
 
-void Client::on_write_failed(Ticket ticket, bool in_doubt) {
-  if (in_doubt) clients.caches().write_left_in_doubt(*this);
-  unaware_of_doubt = in_doubt || (unaware_of_doubt && (untold_failure || position < unaware_until));
-  untold_failure = std::max(untold_failure.value_or(0), ticket);
-}
-
-void Client::on_refusal(const Request& refused, std::string_view error) {
-  if (refused.command().slot == kNoSlot && !refused.command().spans_slots()) return;
-  if (!refusals) refusals = std::make_unique<Refusals>(clients.parts().table);
-  refusals->add(refused, error, position, socket != nullptr ? socket->arrived() : position);
-}
-
 bool Client::consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) {
   return clients.turns().consents_to_shedding(*this, shard, requests, now);
-}
-
-void Client::extend_unawareness() {
-  if (!untold_failure || socket == nullptr) return;
-  unaware_until = socket->arrived();
-  if (replies.has_left(*untold_failure)) untold_failure.reset();
 }
 
 void Client::on_message(std::int64_t count, std::string_view elements) {

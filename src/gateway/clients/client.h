@@ -11,13 +11,13 @@
 
 #include "base/prefetch.h"
 #include "commands/tracking.h"
-#include "gateway/clients/refusals.h"
 #include "gateway/clients/reply_queue.h"
 #include "gateway/clients/script_text.h"
 #include "gateway/clients/subscriber.h"
 #include "gateway/forwarding/origin.h"
 #include "overload/input_claim.h"
 #include "resp/request_parser.h"
+#include "serving/pipeline_order.h"
 
 namespace quorate::gateway {
 
@@ -62,7 +62,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool writes = false;
     bool surely_writes = false;  // A ONCE may turn out to be a repeat.
     Publishes publishes = Publishes::kNo;
-    bool has_once = false;
+    bool has_once = false;  // One was sent in it, even if that was refused.
     bool rejected = false;
     bool cross_slot = false;
     std::optional<std::string> denial;    // Of its MULTI.
@@ -88,7 +88,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     overload::Scheduler* queue = nullptr;  // While it waits.
     std::size_t next_request_bytes = 0;    // At most, while it waits for a shard.
     // Of the stretch of input that is being refused. With no shard, the gateway itself is overloaded.
-    SlotSet refused_slots;
+    SlotSet shed_slots;
     ShardIndex refused_shard = kNoShard;
     std::uint64_t refused_by_gateway = 0;  // Not yet counted.
     Instant spread_at = Instant::min();    // When such a stretch last had a request for another shard.
@@ -125,10 +125,10 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     int rounds = 0;
     bool answered = false;
   };
-  // No node has judged the login that the client's first request needed.
-  struct Unadmitted {
-    std::uint64_t until;  // What had arrived by then gets the same error (N7).
-    resp::Refusal error;
+  // A write that has failed, until its error has left.
+  struct UntoldFailure {
+    Ticket ticket = 0;
+    bool in_doubt = false;
   };
   // A SUBSCRIBE that the nodes have yet to confirm.
   struct Subscribing {
@@ -149,8 +149,14 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   }
   bool needs_looks() const { return (wait != Wait::kNone && wait != Wait::kTurn) || closing; }
   bool is_being_shed() const { return claim && claim->sheds(position); }
-  bool is_unadmitted() const { return unadmitted && position < unadmitted->until; }
   std::size_t memory() const;
+  // These are in refusals.cpp.
+  serving::PipelineOrder& refusals();
+  bool is_behind_refusal() const { return refusals_or_null && !refusals_or_null->ends_by(position); }
+  // For a request that is refused before it is submitted, and counts as one for any key of the slot.
+  void note_refusal(resp::Reason reason, Slot slot, std::uint64_t until);
+  // Gives a last word to a request that begins `at` that place of the input, if it depends on a refused one.
+  void hold_back(Request& request, std::uint64_t at);
   void extend_unawareness();
   bool is_writer(std::uint64_t number) const { return number != 0 && number == writer; }
   void on_invalidation(std::string_view push);
@@ -169,7 +175,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool has_room_for(Ticket ticket, std::size_t reply_bytes) const override;
   bool awaits_element() const override;
   void on_write_failed(Ticket ticket, bool in_doubt) override;
-  void on_refusal(const Request& refused, std::string_view error) override;
+  void on_refusal(const Request& refused, resp::Reason reason) override;
   void drop_cache() override;
   void on_tracked_read_failed(const Command& read) override;
   bool consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) override;
@@ -184,7 +190,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   ReplyQueue replies;
   resp::RequestParser parser;
   std::unique_ptr<Claim> claim;
-  std::unique_ptr<Refusals> refusals;  // Null unless one may bear on requests that are still to be read.
+  // Null unless a refusal may bear on requests that are still to be read.
+  std::unique_ptr<serving::PipelineOrder> refusals_or_null;
   Wait wait = Wait::kNone;
   bool listed = false;       // For a look in the next turn.
   bool closing = false;      // It is closed once it has its replies.
@@ -198,10 +205,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::optional<Slot> sole_slot;  // Of its requests in flight, if they all have the same.
   bool only_publishing = false;   // None of them is a write that publishes nothing.
   std::uint64_t position = 0;     // Of its next request, in its input.
-  // What lies before this place was sent before it could know that a write had failed.
-  std::uint64_t unaware_until = 0;
-  bool unaware_of_doubt = false;
-  std::optional<Ticket> untold_failure;  // That write's, until its error has left.
+  std::optional<UntoldFailure> untold_failure;
   std::size_t counted_bytes = 0;
   // A client that stays blocked on a key is read on, or the end of its input would stay unseen, and it could
   // take an element.
@@ -214,7 +218,6 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::string share_of;          // The user as whom it took another's place, whoever it has become since.
   std::shared_ptr<Login> candidate;
   Instant candidate_since;
-  std::unique_ptr<Unadmitted> unadmitted;
   Instant map_awaited_until = kNever;
   std::uint64_t map_seen = 0;
   Instant paused_until;
@@ -239,5 +242,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::string keys_to_track;              // Of its open transaction or its blocking read, encoded.
   std::optional<std::string> stream_ids;  // A reply that says what `$` stands for in the next XREAD.
 };
+
+// The error for a request behind one that was refused for this reason.
+resp::Refusal error_behind(resp::Reason earlier);
 
 }  // namespace quorate::gateway

@@ -13,9 +13,6 @@ using Status = resp::RequestParser::Status;
 using Wait = Client::Wait;
 using overload::kReadAhead;
 
-// A node takes this many, and a tag is two of them.
-constexpr std::size_t kMaxArguments = (1 << 20) - 2;
-
 // A command with no rule of its own goes to its slot's shard, or to any if it has no key.
 Rule default_rule(const commands::Command& command) {
   if (command.has(commands::kAdmin | commands::kBlocking)) return {command.name, refuse};
@@ -32,12 +29,20 @@ bool is_judged_by_node(const commands::Command& command, const Rule& rule) {
 // A web page can make a browser post commands to a port on its machine.
 bool is_http(Args args) { return commands::is_word(args[0], "post") || commands::is_word(args[0], "host:"); }
 
-void refuse_unadmitted(Call& call) {
-  const resp::Refusal& error = call.client.unadmitted->error;
-  const bool is_once = call.command.keys.inner_at != 0;  // Nobody has looked for its token.
-  call.fail(is_once ? as_doubt(error).text : error.text);
+// No node has judged the login that the client needs.
+void refuse_unadmitted(Call& call, const resp::Refusal& cause) {
+  call.refuse(cause);
   // The next try may succeed, and then what follows would run outside its transaction, or unwatched.
-  call.client.closing |= call.command.group == commands::Group::kTransactions && !is_once;
+  call.client.closing |= call.command.group == commands::Group::kTransactions && !call.has_once;
+}
+
+// A ONCE whose keys are in several slots has the same fault at every attempt, so it cannot have run.
+void note_once(Call& call) {
+  Client::Transaction* const transaction = call.client.transaction.get();
+  const bool is_once = call.command.keys.inner_at != 0 && !call.cross_slot;
+  if (transaction != nullptr) transaction->has_once |= is_once;
+  call.has_once = is_once || (transaction != nullptr && transaction->has_once &&
+                              call.command.has(commands::kRunsTransaction));
 }
 
 }  // namespace
@@ -67,7 +72,8 @@ Clients::Clients(Parts parts)
 std::size_t Clients::read(Client& client, std::string_view input) {
   const Instant now = parts_.dialler.host.now();
   client.eager = now - std::exchange(client.active_at, now) < Eagerness::kWithin;
-  const resp::RequestLimits limits{kMaxArguments, options_.max_request_bytes, options_.max_request_bytes};
+  const resp::RequestLimits limits{.argument_bytes = options_.max_request_bytes,
+                                   .request_bytes = options_.max_request_bytes};
   std::string_view left = input;
   client.position = client.socket->position_after(0);
   client.extend_unawareness();
@@ -119,10 +125,11 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
     const std::string error = commands::fault_error({command, args, {}, fault});
     if (client.transaction && command != nullptr && command->has(commands::kRunsTransaction)) {
       Call call{parts_, client, *command, args, encoded, kNoSlot, false, now, reply};
+      note_once(call);
       if (client.watches && !call.await_quiet()) return false;
       end_transaction(call);
       if (client.tracking) caches_.request_ended(client, nullptr);
-      return reply.error(commands::discarded_error(error)), true;
+      return call.fail(commands::discarded_error(error)), true;
     }
     reply.error(error);
     if (client.transaction) client.transaction->rejected = true;
@@ -136,7 +143,13 @@ bool Clients::run(Client& client, std::string_view encoded, Instant now) {
     call.cross_slot |= call.slot != kNoSlot && call.slot != slot;
     call.slot = slot;
   });
+  if (command->group == commands::Group::kTransactions) note_once(call);
   dispatch(call);
+  // Only a node can answer such a call, so any other reply is a refusal, however its handler has written it.
+  if (call.has_once && !call.minds_fate && !own_reply_.empty()) [[unlikely]] {
+    own_reply_.clear();
+    call.refuse(resp::plain_error("The request was refused"));
+  }
   QUORATE_CHECK(!call.put_off || own_reply_.empty());
   if (client.tracking && !call.put_off)
     caches_.request_ended(client, &call, own_reply_.view().starts_with('-'));
@@ -149,14 +162,17 @@ void Clients::dispatch(Call& call) {
   const Rule& rule = rules_[command.id];
   // Whatever goes to a node needs a link, and so a login.
   const bool needs_login = !command.has(commands::kNoAuth) || rule.handler == forward;
-  if (client.is_unadmitted() && needs_login) return refuse_unadmitted(call);
   if (!client.login && needs_login) {
+    if (client.is_behind_refusal()) {
+      if (const serving::Refusal* const earlier = client.refusals().refusal_before(client.position, {}))
+        return refuse_unadmitted(call, error_behind(earlier->reason));
+    }
     if (!call.await_verdict("", "")) return;
     std::shared_ptr<Login> login = std::move(client.candidate);
     if (!login->accepted() && resp::worth_retrying(login->reason)) {
-      client.unadmitted = std::make_unique<Client::Unadmitted>(
-          Client::Unadmitted{client.socket->arrived(), as_worded(login->reason, login->refusal)});
-      return refuse_unadmitted(call);
+      client.note_refusal(login->reason, kNoSlot, client.socket->arrived());
+      client.refusals().add_write(client.refusals().end());
+      return refuse_unadmitted(call, resp::Refusal::worded(login->reason, login->refusal));
     }
     if (!call.admits(*login)) return;
     call.log_in(std::move(login), client.protocol);
@@ -166,6 +182,7 @@ void Clients::dispatch(Call& call) {
     const commands::Command* const inner = parts_.table.find(call.args.subspan(at));
     if (inner != nullptr && (rules_[inner->id].flags & Rule::kQueueable) == 0) {
       if (client.transaction) client.transaction->rejected = true;
+      call.has_once = false;  // No gateway has let an earlier attempt pass.
       return call.fail("ERR This command is not allowed in ONCE");
     }
   }

@@ -19,9 +19,8 @@ bool is_unattached(const Client& client, Instant now) {
   const ClientOrder& order = client.order;
   const bool has_messages_under_way = std::ranges::any_of(
       order.published, [&](const auto& each) { return now <= each.second.at + kLongestDelivery; });
-  const bool unaware_of_failure = client.untold_failure || client.is_being_shed() || client.is_unadmitted() ||
-                                  client.position < client.unaware_until ||
-                                  (client.refusals && !client.refusals->ends_by(client.position));
+  const bool unaware_of_failure =
+      client.untold_failure || client.is_being_shed() || client.is_behind_refusal();
   return order.formers.empty() && !has_messages_under_way && !unaware_of_failure && !client.subscribed();
 }
 

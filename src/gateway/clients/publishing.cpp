@@ -60,18 +60,18 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
   const bool waits = !follows && !await_quiet();
   client.held_back = waits ? std::optional(slot) : std::nullopt;
   if (waits) return false;
-  if (publishes == Publishes::kPerhaps || only_if_repeat || client.position >= client.unaware_until)
+  if (publishes == Publishes::kPerhaps || only_if_repeat || !client.is_behind_refusal() ||
+      !client.refusals().follows_refused_write(client.position))
     return await_delivery(*this, route);
-  const std::string_view error =
-      client.unaware_of_doubt
-          ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
-          : text_of(resp::Reason::kBehindRefusedWrite);
-  if (command.has(commands::kRunsOthers)) {
-    if (!client.refusals) client.refusals = std::make_unique<Refusals>(parts.table);
-    client.refusals->add(slot, kBehindRefusal, client.position, client.unaware_until);
-  }
-  has_once() ? void(unless_repeat = error) : fail(error);
-  return has_once();
+  const resp::Refusal error =
+      client.refusals().follows_doubt(client.position)
+          ? resp::Refusal(resp::Reason::kInDoubt,
+                          {"An earlier write of this connection is in doubt, so nothing was published"})
+          : resp::Reason::kBehindRefusedWrite;
+  if (command.has(commands::kRunsOthers))
+    client.note_refusal(resp::Reason::kTryAgain, slot, client.refusals().end());
+  has_once ? void(unless_repeat = error) : refuse(error);
+  return has_once;
 }
 
 void spublish(Call& call) {

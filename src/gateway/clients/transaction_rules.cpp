@@ -103,21 +103,11 @@ void send_transaction(Call& call, std::span<Command* const> requests, Transactio
                  copy = call.client.transaction->copied_at ? call.parts.scripts.begin_copy() : nullptr,
                  audience = std::move(audience)](std::span<const std::string> parts, Joiner& reply) {
                   audience.write(parts, reply);
-                  if (!is_error_of_kind(parts.front(), resp::Reason::kAborted) ||
-                      !std::exchange(client.eval_denied, false))
-                    return;
+                  if (!parts.front().starts_with('-') || !std::exchange(client.eval_denied, false)) return;
                   for (const std::string& sha : hashes) {
                     if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->is_brought = false;
                   }
                 });
-}
-
-// The transaction would bring a flushed script back. No primary has said that its ONCE tokens are unused.
-void refuse_flushed(Call& call) {
-  const std::string_view why = text_of(resp::Reason::kNoScript);
-  call.client.doubted |= call.has_once();
-  call.fail(
-      (call.has_once() ? resp::refused_repeat(why) : resp::Refusal(resp::Reason::kDiscarded, {why})).text);
 }
 
 void exec(Call& call) {
@@ -131,15 +121,16 @@ void exec(Call& call) {
                                                                         : std::string_view());
   if (!call.await_records(audience.channels())) return;
   if (transaction.denial) {
-    call.fail(resp::Refusal(resp::Reason::kDiscarded, {*transaction.denial}).text);
+    call.refuse({resp::Reason::kDiscarded, {*transaction.denial}});
   } else if (transaction.rejected) {
-    call.fail(text_of(resp::Reason::kAborted));
+    call.refuse(resp::Reason::kAborted);
   } else if (transaction.cross_slot || (transaction.slot != kNoSlot && transaction.slot != slot)) {
     call.fail(kCrossSlot);
   } else if (client.watches && client.watches->failed) {
-    call.reply.null_array();
+    call.refuse(resp::Reason::kWatchFailed);
   } else if (transaction.copied_at && call.parts.scripts.has_flushed_since(*transaction.copied_at)) {
-    refuse_flushed(call);
+    // The transaction would bring a flushed script back.
+    call.refuse({resp::Reason::kDiscarded, {text_of(resp::Reason::kNoScript)}});
   } else if (!call.may_publish(transaction.publishes)) {
     if (call.put_off) return;
   } else {
@@ -148,7 +139,6 @@ void exec(Call& call) {
                        ? Command::Kind::kWrite
                        : Command::Kind::kScriptedRead;
     request.may_only_read = !transaction.surely_writes;
-    request.has_once = transaction.has_once;
     request.publishes = transaction.publishes == Publishes::kYes;
     if (transaction.publishes != Publishes::kNo) request.route = Command::kByKeys;
     std::vector requests{&request};
@@ -199,11 +189,11 @@ void enqueue(Call& call) {
   if (publishes) transaction.publishes = Publishes::kYes;
   transaction.writes |= call.command.has(commands::kWrite) || publishes;
   transaction.surely_writes |= call.command.has(commands::kWrite) && call.command.keys.inner_at == 0;
-  transaction.has_once |= call.command.keys.inner_at != 0;
   append_to_transaction(call);
   if (call.put_off) return;
   ++transaction.count;
   call.reply.simple("QUEUED");
+  call.minds_fate = true;
 }
 
 void end_transaction(Call& call) {

@@ -78,7 +78,7 @@ bool Turns::examine(Call& call) {
 }
 
 bool Turns::is_refused(const Call& call, Slot slot) const {
-  const SlotSet& slots = call.client.claim->refused_slots;
+  const SlotSet& slots = call.client.claim->shed_slots;
   bool refused = slot == kNoSlot || slots.contains(slot);
   if (call.cross_slot)
     parts_.table.for_each_key(call.command, call.args,
@@ -90,19 +90,17 @@ bool Turns::is_refused(const Call& call, Slot slot) const {
 bool Turns::refuse(Call& call, Slot slot) {
   Client& client = call.client;
   const bool is_exec = call.command.has(commands::kRunsTransaction);
-  client.unaware_of_doubt &= client.untold_failure || client.position < client.unaware_until;
-  if (is_exec || call.command.has(commands::kWrite))
-    client.unaware_until = std::max(client.unaware_until, client.claim->shed_until());
+  if (is_exec || call.command.has(commands::kWrite)) client.refusals().add_write(client.claim->shed_until());
   // Nothing may overtake it at its other slots either.
-  SlotSet& slots = client.claim->refused_slots;
   if (slot == kNoSlot && (is_exec ? client.transaction->surely_writes : call.command.has(commands::kWrite)))
-    slots = SlotSet::all();
-  if (call.cross_slot)
-    parts_.table.for_each_key(call.command, call.args, [&](std::string_view key) {
-      const Slot own = key_slot(key);
-      if (!slots.contains(own)) slots = slots | SlotSet(own, own);
-    });
-  call.only_if_repeat = call.has_once();
+    client.note_refusal(resp::Reason::kOverloaded, kNoSlot, client.socket->arrived());
+  if (call.cross_slot) {
+    parts_.table.for_each_key(call.command, call.args,
+                              [&, until = client.socket->arrived()](std::string_view key) {
+                                client.note_refusal(resp::Reason::kOverloaded, key_slot(key), until);
+                              });
+  }
+  call.only_if_repeat = call.has_once;
   if (call.only_if_repeat && !QUORATE_BROKEN("shed_repeat")) return true;
   if (is_exec && client.watches && !call.await_quiet()) return false;
   if (is_exec && !QUORATE_BROKEN("shed_transaction")) end_transaction(call);
@@ -174,8 +172,8 @@ void Turns::leave(Client& client) {
 void Turns::shed(Client& client, ShardIndex shard, Instant now) const {
   QUORATE_PROBE("a gateway sheds a client's requests");
   Client::Claim& claim = *client.claim;
-  if (!client.is_being_shed()) claim.refused_slots = {};
-  claim.refused_slots = shard == kNoShard ? SlotSet::all() : claim.refused_slots | parts_.map.slots_of(shard);
+  if (!client.is_being_shed()) claim.shed_slots = {};
+  claim.shed_slots = shard == kNoShard ? SlotSet::all() : claim.shed_slots | parts_.map.slots_of(shard);
   claim.refused_shard = shard;
   claim.shed(client.position, client.socket->arrived(), now);
 }

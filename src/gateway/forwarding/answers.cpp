@@ -108,7 +108,7 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
     if (request.command().blocks() && now > link.busy_since + kBlockedInPeace) request.trouble.since = kNever;
     release_link(request, link, final, failed, now);
   }
-  if (!final) return take_refusal(request, link, as_worded(reason, error_text(reply)), now);
+  if (!final) return take_refusal(request, link, resp::Refusal::worded(reason, error_text(reply)), now);
   reply.remove_prefix(tagged ? sessions::kFinalReply.size() : 0);
   // A node that sheds may have refused the expectation alone.
   if (request.command().tracked && !request.sent()->understood) request.origin->drop_cache();
@@ -159,6 +159,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
   note_effects(request, reply, unnamed_messages, now);
   if (request.trouble.unless_repeat && reply.starts_with('-') &&
       resp::reason_of(reply) == Reason::kOverloaded) {
+    request.trouble.tokens_absent = true;  // The reply is final, so it would otherwise have been INDOUBT.
     request.trouble.last_word = std::move(request.trouble.unless_repeat);
     Request* const later = request.later;
     sender.settle_as_not_run(request, now);
@@ -212,7 +213,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
   const Slot slot = request.command().slot;
   if (resp::found_no_room(reply)) [[unlikely]] {
     request.origin->on_write_failed(request.command().ticket, false);
-    request.origin->on_refusal(request, resp::root_error(error_text(reply)));
+    request.origin->on_refusal(request, resp::reason_of(resp::root_error(reply)));
   }
   WrittenShards& written = request.origin->written_shards;
   written.add(map_, send.shard, send.era, send.epoch, send.replaced);
@@ -254,12 +255,15 @@ void Answers::take_shedding(Request& request, DataLink& link, Instant now) {
 
 void Answers::take_refusal(Request& request, const DataLink& link, resp::Refusal refusal, Instant now) {
   const Command& command = request.command();
-  // A standby's doubt is about the client's first send, and no further try can end it.
-  const bool is_repeat_at_standby =
-      refusal.reason == Reason::kInDoubt &&
-      resp::is_kind_of(resp::reason_of(resp::root_error(refusal.text)), Reason::kStandbyWrite);
-  request.origin->doubted |= is_repeat_at_standby;
-  const Reason reason = is_repeat_at_standby ? Reason::kStandbyWrite : refusal.reason;
+  // A node's doubt about earlier attempts under ONCE says that this send has not run, and no other send can
+  // end it. Of the plain refusals, only a NOREPLICAS has vouched for the tokens at every release.
+  if (std::optional<resp::Refusal> cause = resp::cause_of_doubt(refusal)) {
+    refusal = std::move(*cause);
+    request.trouble.tokens_absent = false;
+  } else if (refusal.reason == Reason::kNoReplicas) {
+    request.trouble.tokens_absent = true;
+  }
+  const Reason reason = refusal.reason;
   const bool may_have_run = resp::is_kind_of(reason, Reason::kInDoubt);
   if (may_have_run && request.goes_as_write() && !QUORATE_BROKEN("N8_indoubt")) request.put_in_doubt();
   const bool internal = resp::remedy_for(reason) == resp::Remedy::kGateway;

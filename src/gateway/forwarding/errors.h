@@ -1,12 +1,10 @@
-// The errors that the forwarder words itself.
+// The errors that a gateway words itself, and the one exit by which they reach its clients.
 #pragma once
 
-#include "resp/refusals.h"
+#include "resp/fate.h"
+#include "resp/writer.h"
 
 namespace quorate::gateway {
-
-inline constexpr std::string_view kBehindRefusal =
-    "TRYAGAIN An earlier request of this connection was refused";
 
 inline resp::Refusal try_again(std::string_view why) { return {resp::Reason::kTryAgain, {why}}; }
 
@@ -16,12 +14,10 @@ inline resp::Refusal as_doubt(const resp::Refusal& error) {
   return {resp::Reason::kInDoubt, {"The command may or may not have run. " + why}};
 }
 
-// An error in a node's own words.
-inline resp::Refusal as_worded(resp::Reason reason, std::string_view text) {
-  resp::Refusal error;
-  error.reason = reason;
-  error.text = text;
-  return error;
-}
+class Origin;
+
+// Every answer that is not a node's final reply leaves here. A gateway cannot see a token, so the fate of a
+// request with ONCE is unknown unless a primary has vouched for it (S23).
+void write_refusal(Origin& origin, const resp::Refusal& cause, resp::Fate fate, resp::Writer& reply);
 
 }  // namespace quorate::gateway

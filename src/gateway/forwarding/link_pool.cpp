@@ -244,7 +244,7 @@ void LinkPool::fail_dial(DataLink& link, std::string_view why, bool denied) {
   links.backoff.fail(dialler_.host.now(), kLongestBackoff);
   links.denied = denied;
   ++links.dials_ended;
-  links.failure = denied ? as_worded(resp::reason_of(why), why)
+  links.failure = denied ? resp::Refusal::worded(resp::reason_of(why), why)
                          : try_again(fmt::format("The gateway cannot reach {}: {}", links.node.text(), why));
 }
 

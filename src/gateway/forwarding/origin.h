@@ -47,7 +47,7 @@ class Origin {
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
   // A request has met an error after which its client may send it again. This may give a last word to the
   // requests behind it.
-  virtual void on_refusal(const Request& /*refused*/, std::string_view /*error*/) {}
+  virtual void on_refusal(const Request& /*refused*/, resp::Reason /*reason*/) {}
   // A tracked read has run without being tracked, or has failed. on_answer() may follow.
   virtual void drop_cache() {}
   virtual void on_tracked_read_failed(const Command& /*read*/) {}

@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "gateway/forwarding/command.h"
-#include "resp/refusals.h"
+#include "resp/fate.h"
 
 namespace quorate::gateway {
 
@@ -55,7 +55,8 @@ class Request : Command {
 
     Instant since = kNever;
     Doubt doubt = Doubt::kNone;
-    bool hopeless = false;  // It is not to be sent again.
+    bool hopeless = false;       // It is not to be sent again.
+    bool tokens_absent = false;  // A primary has found that, as it refused a send.
     std::uint8_t failures = 0;
     std::uint8_t deaths = 0;             // Of primaries that had it in hand.
     std::uint8_t garbled = 0;            // Replies that could not be read.
@@ -76,6 +77,10 @@ class Request : Command {
   const Sent* sent() const { return std::get_if<Sent>(&attempt); }
   bool is_behind() const { return std::holds_alternative<Behind>(attempt); }
   bool in_doubt() const { return trouble.doubt != Doubt::kNone; }
+  // If it is given up now.
+  resp::Fate fate() const {
+    return in_doubt() || (has_once && !trouble.tokens_absent) ? resp::Fate::kUnknown : resp::Fate::kNotRun;
+  }
   bool is_cancelling() const { return trouble.doubt == Doubt::kCancelling; }
   bool writes() const { return command().kind == Kind::kWrite; }
   // Only its node can tell whether a ONCE is a repeat, so no other request's refusal may answer it.

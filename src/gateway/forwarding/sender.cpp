@@ -50,12 +50,11 @@ resp::Refusal withdrawal_of(const Request& request) {
               request.trouble.deaths)}};
 }
 
-// The error for the requests behind a refused one, if they might otherwise overtake its retry (N7).
-std::optional<std::string_view> error_for_later(const Request& refused, const resp::Refusal& error) {
-  if (resp::worth_retrying(error.reason)) return error.text;
-  if (resp::is_kind_of(resp::reason_of(resp::root_error(error.text)), resp::Reason::kStandbyWrite))
-    return resp::text_of(resp::Reason::kStandbyWrite);
-  if (ends_nodes(refused)) return kBehindRefusal;
+// The reason to refuse the requests behind a refused one, if they might otherwise overtake its retry (N7).
+std::optional<resp::Reason> reason_for_later(const Request& refused, resp::Reason reason) {
+  if (resp::worth_retrying(reason)) return reason;
+  if (resp::is_kind_of(reason, resp::Reason::kStandbyWrite)) return resp::Reason::kStandbyWrite;
+  if (ends_nodes(refused)) return resp::Reason::kTryAgain;
   return std::nullopt;
 }
 
@@ -361,19 +360,13 @@ void Sender::give_up(Request& request, Instant now) {
   const bool shed = request.trouble.hopeless && error.reason == resp::Reason::kOverloaded;
   // If each refusal prolonged the one that caused it, a client that never pauses would be refused for good.
   const bool is_held_back = request.trouble.last_word || request.trouble.unless_repeat;
-  if (const auto for_later = error_for_later(request, error); for_later && !shed && !is_held_back)
+  if (const auto for_later = reason_for_later(request, error.reason); for_later && !shed && !is_held_back)
     origin.on_refusal(request, *for_later);
   if (request.in_doubt() && !origin.is_internal) {
     QUORATE_PROBE("a gateway answers INDOUBT");
-    origin.doubted = true;
     origin.order.cancels.add({request.session->id(), request.sequence, request.last_send.floor, 0,
                               request.stamp, target_of(request, map_)});
     error = as_doubt(error);
-  } else if (command.has_once && !request.trouble.last_word &&
-             (resp::is_kind_of(error.reason, resp::Reason::kTryAgain) || ends_nodes(request))) {
-    // The refusal is the gateway's own, and no primary has said that the token is unused.
-    origin.doubted = true;
-    error = resp::refused_repeat(error.text);
   }
   if (request.writes() && (command.runs_others || !command.publishes))
     origin.on_write_failed(command.ticket, request.in_doubt());
@@ -382,27 +375,33 @@ void Sender::give_up(Request& request, Instant now) {
     ++(now >= origin.ending.patient_until ? stats.abandoned
        : request.in_doubt()               ? stats.in_doubt
                                           : stats.refused);
+  refuse(request, error, now);
+}
+
+void Sender::refuse(Request& request, const resp::Refusal& cause, Instant now) {
   resp::Buffer reply;
-  resp::Writer(reply).error(error.text);
+  const Profile* const profile = request.origin->profile;  // An origin that has been abandoned may have none.
+  resp::Writer writer(reply, profile != nullptr ? profile->protocol : resp::Protocol::kResp2);
+  write_refusal(*request.origin, cause, request.fate(), writer);
   settle(request, reply.view(), now);
 }
 
 void Sender::settle_as_not_run(Request& request, Instant now) {
   const Command& command = request.command();
   Origin& origin = *request.origin;
+  request.trouble.doubt = Doubt::kNone;
   if (request.trouble.last_word || ends_nodes(request)) {
     request.error = request.trouble.last_word ? *request.trouble.last_word : withdrawal_of(request);
-    request.trouble.doubt = Doubt::kNone;
     return void(meet(Obstacle::kFinal, request, now));
   }
   // A null would say that the wait had timed out, and what is behind it may rely on what it waited for.
   if (command.blocks() && origin.ending.wait_ended) {
     origin.ending.cut_at(command.ticket);
     const bool is_refused = request.writes() && !origin.awaits_element();
-    return settle(request, is_refused ? fmt::format("-{}\r\n", text_of(resp::Reason::kInputEnded)) : "", now);
+    return is_refused ? refuse(request, resp::Reason::kInputEnded, now) : settle(request, "", now);
   }
   if (command.pinned_shard != kNoShard) return settle(request, kShardLostSlots, now);
-  settle(request, origin.profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n", now);
+  refuse(request, resp::Reason::kWatchFailed, now);
 }
 
 void Sender::settle(Request& request, std::string_view reply, Instant now) {

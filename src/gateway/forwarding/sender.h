@@ -54,6 +54,7 @@ class Sender {
   Situation situation_of(const Request& request, Obstacle obstacle) const;
   bool is_past_hope(Request& request, ShardIndex shard, Instant now);
   bool carry_out(const Decision& decision, Request& request, Instant now);
+  void refuse(Request& request, const resp::Refusal& cause, Instant now);
   void give_up(Request& request, Instant now);
 
   const Parts parts_;

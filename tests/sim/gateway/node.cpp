@@ -286,6 +286,21 @@ bool Node::takes_time(Connection& link) {
   return true;
 }
 
+void Node::refuse(Connection& connection, const commands::Prepared& request, const resp::Refusal& cause) {
+  resp::Buffer error;
+  const commands::Outcome outcome = executor_.refuse(connection, request, cause, error);
+  hold(connection, error.view(), outcome, false);
+}
+
+void Node::hold(Connection& connection, std::string_view reply, const commands::Outcome& outcome,
+                bool confirmed) {
+  const bool waits = confirmed || outcome.rests_on_tokens();
+  if (waits) tail.emplace_back(outcome.entries);
+  if (reply.empty()) return;
+  connection.held.push_back(
+      {std::string(reply), waits ? confirmed_ + tail.size() : 0, outcome.wrote || outcome.has_once});
+}
+
 // Unlike a real node, it lets a request run although the one before it was refused.
 bool Node::run(Connection& connection, const commands::Prepared& request) {
   const commands::Need need = executor_.need(connection, request);
@@ -294,24 +309,18 @@ bool Node::run(Connection& connection, const commands::Prepared& request) {
     const std::string error = whim ? "TRYAGAIN Not this one" : refusal(need);
     connection.parked_since = std::min(connection.parked_since, stage_.now());
     if (error.empty() && stage_.now() < connection.parked_since + kHoldTime) return false;
-    executor_.refused(connection, request);
-    connection.held.push_back({fmt::format("-{}\r\n", error.empty() ? "TRYAGAIN Held too long" : error)});
+    const std::string text = error.empty() ? "TRYAGAIN Held too long" : error;
+    refuse(connection, request, resp::Refusal::worded(resp::reason_of(text), text));
   } else if (stage_.now() < sheds_until && connection.largest_reply != SIZE_MAX && need.confirmed() &&
              stage_.random.chance(share_shed)) {
     tell(connection, {resp::LoadNotice::Kind::kWaited, Duration(200ms).count()});
-    resp::Buffer error;
-    write_refusal(error, resp::Reason::kOverloaded, true);
-    executor_.refused(connection, request);
-    connection.held.push_back({std::string(error.view())});
+    refuse(connection, request, resp::Reason::kOverloaded);
   } else {
     if (need.confirmed() && !takes_time(connection)) return false;
     resp::Buffer reply;
     const commands::Outcome outcome = executor_.execute(connection, request, reply);
     connection.feeds_shard_channel |= connection.subscription_counts().shard_channels > 0;
-    if (need.confirmed()) tail.emplace_back(outcome.entries);
-    if (!reply.empty())
-      connection.held.push_back(
-          {std::string(reply.view()), need.confirmed() ? confirmed_ + tail.size() : 0, outcome.wrote});
+    hold(connection, reply.view(), outcome, need.confirmed());
     if (need.confirmed()) tell(connection, {resp::LoadNotice::Kind::kTook, time_per_request.count()});
     for (commands::Message& message : executor_.take_messages())
       messages_.emplace_back(confirmed_ + tail.size(), std::move(message));

@@ -62,7 +62,8 @@ class Node final : public commands::Host {
   bool up = true;
   bool refuses_writes = false;
   bool is_full = false;
-  bool fickle = false;  // It refuses some requests at random.
+  bool is_standby = false;  // It may lack writes that have run at its source.
+  bool fickle = false;      // It refuses some requests at random.
   // With this, it tells gateways of waits and costs, and sheds at random for those that shed themselves.
   Duration time_per_request{};
   Instant sheds_until{};
@@ -83,6 +84,8 @@ class Node final : public commands::Host {
   struct Connection;
 
   bool run(Connection& connection, const commands::Prepared& request);
+  void refuse(Connection& connection, const commands::Prepared& request, const resp::Refusal& cause);
+  void hold(Connection& connection, std::string_view reply, const commands::Outcome& outcome, bool confirmed);
   void tell(Connection& link, const resp::LoadNotice& notice) const;
   bool takes_time(Connection& link);
   std::string refusal(const commands::Need& need) const;
@@ -96,6 +99,7 @@ class Node final : public commands::Host {
   ShardId shard() override { return ShardId(number / kCopies); }
   bool out_of_memory() override { return is_full; }
   bool is_open(std::optional<Slot> slot, bool write) override;
+  bool is_source_of(Slot slot) override { return !is_standby && is_open(slot, false); }
   void push(commands::Session& session, std::string_view message) override;
   void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
     listens_since = subscribers > 0 ? stage_.now() : kNever;

@@ -269,6 +269,49 @@ void pipeline_meets_a_full_shard(Scene& scene) {
     throw Violation{"a deletion was refused for nothing", unrelated.reply.describe()};
 }
 
+// Whatever refuses a charge that has run, it must not say that the charge did not run (S23).
+void repeat_meets_a_refusal(Scene& scene) {
+  using Commands = std::vector<std::vector<std::string>>;
+  Stage& stage = scene.stage;
+  const std::string key = "{" + scene.key_in(scene.cluster.slots_of(0)) + "}";
+  const std::string far = scene.key_in(scene.cluster.slots_of(1));
+  const std::vector<std::string> charge = Application::under_once(key), write{"SET", key, "1"};
+  // At a standby, the charge has run only at the source.
+  const bool is_standby = stage.random.chance(0.2);
+  if (!is_standby) scene.call(scene.connect(1), charge);
+  scene.cluster.for_each_node([&, is_full = stage.random.chance(0.3)](Node& node) {
+    node.is_standby = is_standby;
+    node.is_full = is_full;
+  });
+  const bool refuses_writes = is_standby || stage.random.chance(0.3);
+  if (refuses_writes) scene.cluster.refuse_writes(0, 1h);
+  const bool is_calm = is_standby || stage.random.chance(0.6);
+  if (!is_calm) scene.cluster.strike(20s, true);
+
+  Application& client = scene.connect();
+  client.send_in_one_piece();
+  const std::vector<Commands> ahead{{}, {write}, {{"WATCH", key}, write}, {{"WATCH", key, far}}};
+  const std::vector<Commands> repeats{{charge},
+                                      {{"MULTI"}, charge, {"EXEC"}},
+                                      {{"MULTI"}, charge, write, {"EXEC"}},
+                                      {{"MULTI"}, charge, {"PUBLISH", "news", "paid"}, {"EXEC"}},
+                                      {{"MULTI"}, {"SET", key}, charge, {"EXEC"}},
+                                      {{"MULTI"}, charge, {"GET", far}, {"EXEC"}},
+                                      {{"MULTI"}, charge, {"EXEC", "now"}}};
+  const Operation* last = nullptr;
+  for (const std::vector<Commands>& choices : {ahead, repeats}) {
+    for (const auto& command : stage.pick(choices)) last = &client.send(command);
+  }
+  const resp::Reply& reply = scene.await(*last);
+  if (last->refused()) return stage.violate("a repeat was told that it had not run", reply.describe());
+  if (last->done() && (reply.elements.empty() ? reply : reply.elements.front()).integer != 1)
+    return stage.violate("a write ran twice", reply.describe());
+  if (!is_calm || is_standby || !refuses_writes) return;
+  const resp::Reply& first = scene.call(scene.connect(), Application::under_once(key + "new"));
+  if (!first.text.starts_with("NOREPLICAS"))
+    throw Violation{"a first attempt was in doubt for nothing", first.text};
+}
+
 // A client that talks to forwarders directly.
 struct Traveller final : gateway::Origin {
   Traveller() { id = 1'000'000; }
@@ -414,7 +457,7 @@ Result run_scenarios(std::uint64_t seed, Detail detail) {
        consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
        function_reaches_a_new_shard, write_in_doubt_arrives_late<false>, write_in_doubt_arrives_late<true>,
        wait_covers_writes_at_the_old_gateway, publisher_keeps_its_turns_at_the_new_gateway,
-       client_moves_to_another_forwarder, pipeline_meets_a_full_shard},
+       client_moves_to_another_forwarder, pipeline_meets_a_full_shard, repeat_meets_a_refusal},
       seed, detail);
 }
 
