@@ -12,4 +12,4 @@ With the cost moved to the server, by P-256 and a certificate of RSA-4096, the s
 **Test.** `test_the_latest_hellos_are_answered_first` fails when the listener takes clients in order. A whole storm of `asyncio` clients was tried as a test, and passed in either order.
 
 **A second try at the whole storm.** [That test](../../prototypes/impatient-storm.patch) has the script's clients, patience and keys, and makes each hello beforehand. It gives the node one core, and 40 s of processor time.
-All 6,000 clients got in after 28 s and 29 s of that time. Beside other tests, only 5,899 and 5,395 had got in at the limit, so the test is too unsteady for CI. No test checks the script's limit.
+All 6,000 clients got in after 28 s and 29 s of that time. Beside other tests, only 5,899 and 5,395 had got in at the limit, so the test is too unsteady for CI. That form is now `tests/known/bugs/tls_storm_ends_late.py`, which may end either way. On four cores of its own it passed twice, in 18 and 22 s.
