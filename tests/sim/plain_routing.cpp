@@ -20,6 +20,8 @@ class PlainRoutingBuilder {
       routing_.recoveries += record.revivals.empty() ? 0 : record.revivals.back().tenure.value;
       if (map_.was_led_from_here(record))
         routing_.led_from_here = routing_.led_from_here | record.slots | record.had;
+      if (map_.was_led_from_here(record) && &record != map_.recorded(map_.self().id))
+        routing_.led_for_others = routing_.led_for_others | record.slots | record.had;
     }
     routing_.current_epoch = map_.top_epoch();
     routing_.level = map_.level();
