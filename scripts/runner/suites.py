@@ -12,7 +12,11 @@ from .pytests import PYTEST, FindPytests
 
 # These need only Debian's packages.
 USUAL = ("unit", "cluster")
-UPGRADES = ("tests/cluster/test_upgrade.py", "tests/cluster/test_upgrade_of_a_pair.py")
+UPGRADES = (
+    "tests/cluster/test_upgrade.py",
+    "tests/cluster/test_upgrade_of_a_logger.py",
+    "tests/cluster/test_upgrade_of_a_pair.py",
+)
 OF_SOCKETS = (
     "gateway",
     "gateway_connections",

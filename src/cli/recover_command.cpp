@@ -136,8 +136,12 @@ bool show_outcome(const Json& report, const RecoverArguments& options) {
     fmt::print("Shard {} {}.\n", shown(shard.at("shard")), revived ? "has a primary again" : "is still down");
     all &= revived;
     // By the time of the restore, a resharding may have given the shard other slots.
-    if (const SlotSet slots = tools::slots_of(shard.at("slots"));
-        revived && shard.at("survivors").empty() && !slots.empty()) {
+    const SlotSet slots = tools::slots_of(shard.at("slots"));
+    if (!revived || !shard.at("survivors").empty() || slots.empty()) continue;
+    if (!shard.value("log_of", Json()).is_null()) {
+      fmt::print(
+          "  It has only the keys that its logger kept. Back those up before a restore replaces them.\n");
+    } else {
       fmt::print("  It is empty. To fill it: quorate restore {} FOLDER --slots {} --replace\n",
                  options.target.address, slots.text());
     }

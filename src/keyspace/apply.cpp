@@ -95,7 +95,7 @@ bool apply_effect(Store& store, Handle& handle, EffectCode code, ByteReader& in)
 }
 
 // Learns where an effect's operands end. One on a string is only read, because it alone can make a value that
-// is far larger than itself. A store is dear to set up, so the effects of which a restore consists need none.
+// is far larger than itself. A store is dear to set up, so the effects that commands make need none.
 bool try_effect(std::optional<Store>& scratch, Slot slot, std::string_view key, EffectCode code,
                 ByteReader& in) {
   if (code == kPutString || code == kPutHash || code == kPutObject) {
@@ -104,7 +104,12 @@ bool try_effect(std::optional<Store>& scratch, Slot slot, std::string_view key, 
     const std::string_view value = in.string();
     return code == kPutString || SpelledHash::read(value, [](const Field&) {});
   }
+  if (code == kDeleteKey || code == kDropSlot) return true;
+  if (code == kSetDeadline) return read_deadline(in), true;
+  if (code == kRenameFrom || code == kCopyFrom) return in.string() != key;
+  if (is_session_effect(code)) return skip_session_effect(code, in), true;
   if (type_of(code) == Type::kString) return StringEffect(code, in), true;
+  if (type_of(code) == Type::kHash) return Field::read(code, in), true;
   if (type_of(code) > Type::kHash && concerns_a_key(code)) {
     const std::unique_ptr<Object> object = make_object(type_of(code));
     return object != nullptr && object->apply(code, in);
@@ -112,8 +117,7 @@ bool try_effect(std::optional<Store>& scratch, Slot slot, std::string_view key, 
   if (!scratch) scratch.emplace();
   Handle handle = scratch->locate(slot, key);
   if (!apply_effect(*scratch, handle, code, in)) return false;
-  scratch->erase(handle);
-  if (code == kChangeMessages) scratch->ledger().clear();
+  scratch->ledger().clear();
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include "keyspace/apply.h"
 #include "keyspace/dirty_keys.h"
 #include "keyspace/hash/hashes.h"
+#include "keyspace/key_images.h"
 #include "keyspace/lanes.h"
 #include "keyspace/library.h"
 #include "keyspace/message_effects.h"
@@ -318,6 +319,10 @@ std::unique_ptr<replication::DirtyKeys> Keyspace::forget(std::string_view entrie
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot_of(std::string_view names) {
   return open_snapshot_of(store_, names);
+}
+
+std::unique_ptr<replication::KeyImages> Keyspace::key_images(const SlotSet& skipped) {
+  return track_images(*this, skipped);
 }
 
 std::optional<std::vector<std::uint64_t>> Keyspace::keys_in(std::string_view entries) const {

@@ -196,6 +196,7 @@ class Keyspace final : public replication::Dataset {
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
   std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
+  std::unique_ptr<replication::KeyImages> key_images(const SlotSet& skipped) override;
   const replication::Withheld* withheld() const override {
     return holds_.all().empty() && withheld_.passive.empty() ? nullptr : &withheld_;
   }

@@ -37,7 +37,8 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     slots_.for_each([&](Slot slot) { remaining_.push_back(slot); });
     store_.add_observer(this);
   }
-  Cursor(Store& store, KeySet keys) : store_(store), slots_(SlotSet::all()), owed_{std::move(keys)} {
+  Cursor(Store& store, KeySet keys, bool with_tables)
+      : store_(store), slots_(SlotSet::all()), owed_{std::move(keys)}, tables_described_(!with_tables) {
     store_.add_observer(this);
   }
   ~Cursor() override { store_.remove_observer(this); }
@@ -304,7 +305,11 @@ std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const S
 }
 
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, KeySet keys) {
-  return std::make_unique<Cursor>(store, std::move(keys));
+  return std::make_unique<Cursor>(store, std::move(keys), true);
+}
+
+std::unique_ptr<replication::SnapshotCursor> open_snapshot_of_key(Store& store, KeySet::value_type key) {
+  return std::make_unique<Cursor>(store, KeySet{std::move(key)}, false);
 }
 
 }  // namespace quorate::keyspace

@@ -23,5 +23,7 @@ std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const S
 // One that covers only these keys, and the gateways' sessions.
 using KeySet = std::set<std::pair<Slot, std::string>>;
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, KeySet keys);
+// One that covers that key alone.
+std::unique_ptr<replication::SnapshotCursor> open_snapshot_of_key(Store& store, KeySet::value_type key);
 
 }  // namespace quorate::keyspace

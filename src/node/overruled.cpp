@@ -134,14 +134,14 @@ bool OverruledStore::step(const replication::Overruled& data, Instant now) {
               now);
 }
 
-// Effects apply to any data, so a restore gives each key as far as these writes have made it.
+// A tail of protocol level 4 has no images, so a restore gives each key only as far as its writes made it.
 bool OverruledStore::step(const replication::OverruledTail& tail, Instant now) {
   const auto open = [&]() -> replication::EntrySource {
-    return [slots = tail.slots, source = tail.open(),
+    return [slots = tail.slots, source = tail.open(), whole_keys = tail.whole_keys,
             lists = keyspace::PartialLists()](std::string& entries) mutable {
       std::string run, kept;
       const bool last = source(run);
-      append_entries_of(slots, run, kept);
+      append_entries_of(slots, run, whole_keys ? entries : kept);
       lists.rewrite(kept, entries);
       return last;
     };

@@ -90,6 +90,9 @@ struct View {
   std::optional<Position> cut_at;
   Offset
       shown;  // The primary was free to show the stream up to here when it was left alone. Zero if unknown.
+  bool imaged = false;  // From the anchor on, the stream is to have images of the keys (L8).
+  std::optional<TailSource>
+      lay;  // The primary serves nothing until it has laid this tail over its data (L9).
 
   bool lacks_full_copies() const { return in_sync.size() < min_copies; }
   bool takes_writes() const { return !lacks_full_copies() || logger; }
@@ -130,10 +133,11 @@ struct Revival {
   Tenure tenure;
   Position kept;
   SlotSet slots;
+  CopyId laid;  // A tail beyond that, which it lays over that copy (L9).
 
   bool overrules(Position held) const { return held.tenure < tenure && held > kept; }
 
-  QUORATE_FIELDS(tenure, kept, slots)
+  QUORATE_FIELDS(tenure, kept, slots, laid)
   friend bool operator==(const Revival&, const Revival&) = default;
 };
 
@@ -338,7 +342,12 @@ struct Logged {
   QUORATE_FIELDS(copy, through, committed)
 };
 
+// The primary has laid the View's tail over its data, and has synced that.
+struct Laid {
+  Tenure tenure;
+};
+
 using Report = std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded,
-                            Note, Advanced, Confirm, Logged, Surging>;
+                            Note, Advanced, Confirm, Logged, Surging, Laid>;
 
 }  // namespace quorate::replication

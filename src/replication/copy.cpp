@@ -183,6 +183,7 @@ Offset Copy::reach() const {
 
 void Copy::count_copies(const View& view) {
   absent_copies_ = view.copies - std::min<std::size_t>(view.copies, view.in_sync.size());
+  tail_.set_to_be_laid(view.lay.has_value());
   needs_a_copy_ = view.in_sync.size() < view.min_copies;
   thrift_.physical_sectors = true;
   // F4: a shard's only log proves nothing if it looks frayed.
@@ -219,9 +220,9 @@ void Copy::begin_snapshot(bool walk) {
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);
-  const log::SnapshotStart start{identity_,          stream_.shard,           stream_.history,
-                                 stream_.applied,    commit_to_log(),         buffered,
-                                 log_index_.spans(), stream_.marks.followed()};
+  const log::SnapshotStart start{
+      identity_, stream_.shard,      stream_.history,          stream_.applied,     commit_to_log(),
+      buffered,  log_index_.spans(), stream_.marks.followed(), stream_.marks.owed()};
   snapshotter_.begin(stored(start), walk);
   tail_.snapshot_began();
 }

@@ -10,6 +10,7 @@
 
 #include "base/entry.h"
 #include "base/slots.h"
+#include "replication/key_images.h"
 
 namespace quorate::replication {
 
@@ -113,6 +114,8 @@ class Dataset {
   // A cursor over what another copy has forgotten. For those keys its contract is the usual one, given that
   // the reader has all others right. Null if `names` is malformed.
   virtual std::unique_ptr<SnapshotCursor> snapshot_of(std::string_view names) = 0;
+  // It takes no notice of the `skipped` slots.
+  virtual std::unique_ptr<KeyImages> key_images(const SlotSet& skipped) = 0;
   // Appends entries that empty those of `slots` that hold keys. Applies nothing.
   virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
   // Null if no slot is.

@@ -169,8 +169,9 @@ struct Sealed {
   Offset end;
   Offset commit;
   TailProof proof = TailProof::kNone;
+  std::optional<Offset> images_from;  // As in log::TailMarked.
 
-  QUORATE_FIELDS(history, start, end, commit, proof)
+  QUORATE_FIELDS(history, start, end, commit, proof, images_from)
   bool valid() const { return start <= end && proof <= TailProof::kComplete; }
 };
 

@@ -36,6 +36,7 @@ struct OverruledTail {
   ShardId shard;
   Position position;
   SlotSet slots;
+  bool whole_keys = false;            // Otherwise it has only their changes, as at protocol level 4.
   std::function<EntrySource()> open;  // Each source begins at the tail's start.
 };
 

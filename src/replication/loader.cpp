@@ -36,6 +36,7 @@ void Loader::read_start() {
   stream_.history = std::move(start->history);
   stream_.commit = start->commit;
   stream_.marks.note(feed::TimeMark{.followed = start->followed}, start->applied);
+  if (start->owed) stream_.marks.note(*start->owed, start->applied);
   stream_.backlog.append(start->buffered);
   index_.restore(start->old_log);
   if (!fetch_piece()) progress_ = Progress::kDamaged;

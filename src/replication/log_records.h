@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "replication/control.h"
+#include "replication/feed/marks.h"
 #include "replication/history.h"
 #include "replication/log_index.h"
 
@@ -96,9 +97,12 @@ struct TailMarked {
   Offset start;
   Offset end;  // Earlier records hold the stream between these two.
   Offset commit;
-  std::optional<TailProof> proof;  // None while it may still grow.
+  std::optional<TailProof> proof;     // None while it may still grow.
+  std::optional<Offset> images_from;  // The anchor, if the stream has images from there on (L8).
 
-  QUORATE_FIELDS(id, shard, epoch, history, start, end, commit, proof)
+  bool has_images() const { return images_from >= start; }
+
+  QUORATE_FIELDS(id, shard, epoch, history, start, end, commit, proof, images_from)
   bool valid() const { return start <= end && proof <= TailProof::kComplete; }
 };
 
@@ -137,10 +141,11 @@ struct SnapshotStart {
   Offset commit;
   std::string_view buffered;  // The stream after `applied`.
   std::vector<LogIndex::Span>
-      old_log;            // Where the log before this snapshot has the stream, should that be kept.
-  bool followed = false;  // As the last feed::TimeMark before `applied` says.
+      old_log;                     // Where the log before this snapshot has the stream, should that be kept.
+  bool followed = false;           // As the last feed::TimeMark before `applied` says.
+  std::optional<feed::Owed> owed;  // As in feed::MarkIndex, at `applied`.
 
-  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered, old_log, followed)
+  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered, old_log, followed, owed)
   static constexpr std::size_t kFormat1Fields = 6;
 };
 

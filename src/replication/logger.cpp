@@ -27,7 +27,8 @@ bool Logger::welcomed(const wire::Welcome& welcome) {
               .epoch = session_.epoch,
               .history = welcome.history,
               .start = goes_on ? held.start : welcome.from,
-              .end = welcome.from});
+              .end = welcome.from,
+              .images_from = session_.imaged ? std::optional(session_.anchor) : std::nullopt});
   context_.note("logging the writes of shard {} from offset {}, until it has a second full copy",
                 session_.shard.value, held.start.value);
   return session_.welcomed = true;
@@ -79,7 +80,8 @@ Instant Logger::connect(bool joining, Instant now) {
               .shard = view->shard,
               .epoch = view->epoch,
               .tenure = view->tenure,
-              .anchor = *view->anchor};
+              .anchor = *view->anchor,
+              .imaged = view->imaged};
   heard_at_ = now;
   wire::send(context_.host, link(),
              wire::LoggerHello{view->epoch, context_.node, session_.id, held.history, held.start, held.end});

@@ -44,6 +44,7 @@ class Logger {
     Epoch epoch;
     Tenure tenure;
     Offset anchor;
+    bool imaged = false;
     bool welcomed = false;
     Round round;
     bool owes_answer = false;  // At once, and not with the end of a sync.

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::uint64_t kSlowestBytesPerMicrosecond = 5;
 constexpr Duration kAskBrakesEvery = 5ms;
+// Of an image or a tail, so that the rounds of reads do not queue behind much of it.
+constexpr std::size_t kMostOwnFramesInFlight = 8;
 
 }  // namespace
 
@@ -48,6 +50,8 @@ void Primary::view_changed(Instant now) {
   }
   was_below_min_copies_ = below_min_copies();
   context_.copy.set_alone(below_min_copies(), view.contested);
+  rounds_.follow_anchor();
+  if (!view.lay) layer_.close_link(now);
 
   if (outbound_ && outbound_->over()) {
     outbound_->close_link();
@@ -84,12 +88,12 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
 
 Gate Primary::admits(bool write, Instant now) const {
   const Copy& copy = context_.copy;
-  if (context_.pause) return Gate::kWait;
+  if (context_.pause || (context_.view->lay && !QUORATE_BROKEN("L9_waits"))) return Gate::kWait;
   if (write && below_min_copies()) return Gate::kTooFewCopies;
   if (write && copy.disk().failing()) return Gate::kDiskFailing;
   if (!rounds_.fresh(write, now) || !copy.whole()) return Gate::kWait;
   const bool congested = copy.end() - copy.stream().commit > most_unconfirmed_;
-  return write && (congested || write_hold_.holding()) ? Gate::kWait : Gate::kOpen;
+  return write && (congested || write_hold_.holding() || rounds_.owes_image()) ? Gate::kWait : Gate::kOpen;
 }
 
 // A move that is under way may have been offered before the change, so its target has to answer for it.
@@ -163,6 +167,8 @@ Offset Primary::tend_feeds(Instant now) {
 }
 
 bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
+  // No other copy may come to lead with only part of the tail, and its logger must not replace it (L9).
+  if (context_.view->lay) return link == layer_.link() && layer_.receive(frame, now);
   return std::visit(
       Overloaded{
           [&](const wire::Ack& ack) { return followers_.receive(link, ack, now); },
@@ -171,7 +177,9 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
             return hello.tenure == tenure_ && !has_lost_the_voters(now) && followers_.greet(link, hello, now);
           },
           [&](const wire::LoggerHello& hello) {
-            return !has_lost_the_voters(now) && followers_.greet(link, hello, now);
+            if (has_lost_the_voters(now)) return false;
+            rounds_.start_images();
+            return !rounds_.owes_image() && followers_.greet(link, hello, now);
           },
           [&](const wire::AskReach& ask) {
             if (ask.epoch != context_.view->epoch) return false;
@@ -218,7 +226,9 @@ void Primary::close_inbound() {
 
 void Primary::link_closed(LinkId link, Instant now) {
   source_dialler_.let_go(link);
-  if (inbound_ && inbound_->link() == link) {
+  if (link == layer_.link()) {
+    layer_.link_closed(now);
+  } else if (inbound_ && inbound_->link() == link) {
     if (inbound_->started()) last_inbound_ = inbound_->id();
     inbound_.reset();
   } else if (outbound_ && outbound_->link() == link) {
@@ -237,7 +247,8 @@ void Primary::release(Instant now) {
 
 Instant Primary::turn(Instant now) {
   release(now);
-  Instant next = move_slots(now);
+  Instant next = write_own_entries(now);
+  next = std::min(next, move_slots(now));
   mark_as_followed(now);
   if (rounds_.seal(now)) {
     followers_.round_sealed(now);
@@ -300,6 +311,18 @@ void Primary::ask_voters(Instant now) {
   if (clock - voters_wait_began_ >= context_.timing().link_patience) context_.host.abandon();
   // It can admit none of them, and an eligible copy does not stand while it follows.
   if (has_lost_the_voters(now)) followers_.drop_all(now);
+}
+
+Instant Primary::write_own_entries(Instant now) {
+  if (!rounds_.owes_image() && !context_.view->lay) return kNever;
+  const Copy& copy = context_.copy;
+  const std::uint64_t most_in_flight =
+      std::min<std::uint64_t>(most_unconfirmed_, kMostOwnFramesInFlight * context_.options.frame_bytes);
+  const bool may_write = !context_.pause && !braked_ && !copy.disk().failing() &&
+                         copy.end() - copy.stream().commit <= most_in_flight;
+  if (!rounds_.owes_image()) return layer_.turn(may_write, now);
+  if (may_write) rounds_.continue_image();
+  return may_write ? now : kNever;
 }
 
 Instant Primary::move_slots(Instant now) {
@@ -402,6 +425,7 @@ void Primary::stop() {
   context_.host.abandon();
   context_.last_round = context_.last_round.next();  // The open round is never released.
   followers_.close_links();
+  layer_.close_link({});
   lose_exports();
   for (const std::weak_ptr<feed::Sender>& weak : feeds_) {
     if (const std::shared_ptr<feed::Sender> sender = weak.lock()) sender->stop();

@@ -5,6 +5,7 @@
 #include "replication/followers.h"
 #include "replication/gate.h"
 #include "replication/inbound_move.h"
+#include "replication/layer.h"
 #include "replication/outbound_move.h"
 #include "replication/source_dialler.h"
 
@@ -63,6 +64,7 @@ class Primary {
   bool has_lost_the_voters(Instant now) const;
   bool accept(LinkId link, const wire::Offer& offer, Instant now);
   void close_inbound();
+  Instant write_own_entries(Instant now);
   Instant move_slots(Instant now);
   Instant doubt_own_disk(Instant now);
   std::size_t copies_with(Room room) const;
@@ -77,6 +79,7 @@ class Primary {
   const Tenure tenure_;
   Rounds rounds_;
   Followers followers_;
+  Layer layer_{context_, rounds_};
   WriteHold write_hold_;
   Offset write_limit_ = kNoWriteLimit;
   bool braked_ = false;  // The last turn left no room. If it left any, a move goes on though clients took it.

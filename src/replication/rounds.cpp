@@ -18,6 +18,7 @@ constexpr Duration kLongestRide = 2ms;
 Rounds::Rounds(Context& context, Instant now)
     : context_(context),
       recent_writes_(QUORATE_BROKEN("N1_inherited") ? Offset() : context.copy.end()),
+      shown_(context.copy.stream().commit),
       sealed_end_(context.copy.end()),
       sealed_at_(now),
       confirmed_(context.last_round),
@@ -36,6 +37,28 @@ void Rounds::view_changed() {
   context_.copy.flush(true);
 }
 
+void Rounds::follow_anchor() {
+  const bool wants_images = context_.view->anchor && context_.view->imaged;
+  if (wants_images && !imager_) imager_.emplace(context_);
+  if (wants_images || !imager_) return;
+  imager_->stop();
+  imager_.reset();
+  wanted_ = true;
+}
+
+// A lone write is shown as soon as a logger is named, and that must wait for its image as well.
+void Rounds::start_images() {
+  if (!imager_ || imager_->started()) return;
+  imager_->start();
+  recent_writes_.note({}, context_.copy.end());
+  wanted_ = true;
+}
+
+void Rounds::continue_image() {
+  imager_->step();
+  wanted_ = true;
+}
+
 Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
   Copy& copy = context_.copy;
   wanted_ = true;
@@ -43,12 +66,12 @@ Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
   if (!entries.empty()) {
     if (std::exchange(marked_time_, context_.time) != context_.time)
       mark(feed::TimeMark{marked_time_, followed_});
-    copy.executed(entries);
+    imager_ ? imager_->executed(entries) : copy.executed(entries);
     recent_writes_.note(keys, copy.end());
     return {sealed().next(), copy.end()};
   }
   // Looking a key up costs a cache miss, and gains nothing while every write is durable.
-  Offset seen = keys && copy.stream().commit < copy.end() ? recent_writes_.last_among(*keys) : copy.end();
+  Offset seen = keys && shown_ < copy.end() ? recent_writes_.last_among(*keys) : copy.end();
   if (QUORATE_BROKEN("N1_seen")) seen = recent_writes_.last_among({});
   return {QUORATE_BROKEN("S1_read") ? confirmed_ : sealed().next(), seen};
 }
@@ -138,12 +161,13 @@ bool Rounds::logged(const Sealed& sealed) const {
 
 void Rounds::confirm(Round acknowledged, Offset synced, Instant now) {
   const Stream& stream = context_.copy.stream();
-  const Progress before{confirmed_, stream.commit};
+  const Progress before{confirmed_, shown_};
   advance_confirmed(QUORATE_BROKEN("S1_async") ? sealed() : acknowledged, now);
   advance_commit(synced, now);
-  if (confirmed_ == before.confirmed && stream.commit == before.durable) return;
+  shown_ = std::max(shown_, imager_ ? imager_->shown_of(stream.commit) : stream.commit);
+  if (confirmed_ == before.confirmed && shown_ == before.durable) return;
   context_.copy.apply_committed();  // Only the tenure's opening entry can be waiting.
-  context_.host.release({confirmed_, stream.commit});
+  context_.host.release({confirmed_, shown_});
 }
 
 void Rounds::advance_confirmed(Round acknowledged, Instant now) {

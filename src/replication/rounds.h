@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "replication/context.h"
+#include "replication/imager.h"
 #include "replication/recent_writes.h"
 #include "replication/write_share.h"
 
@@ -17,6 +18,8 @@ class Rounds {
   Rounds(Context& context, Instant now);
 
   void view_changed();
+  // Begins or ends the images that the View asks for. The copy knows by then which writes are lone.
+  void follow_anchor();
 
   // Adds a command that just ran to the open round, and returns what its reply must wait for.
   Barrier executed(std::string_view entries, const Footprint& keys);
@@ -32,6 +35,12 @@ class Rounds {
   void mark(const feed::Mark& mark);
   bool followed() const { return followed_; }
   void set_followed(bool followed) { followed_ = followed; }  // As in feed::TimeMark.
+
+  // L8. No write may run while an image is owed, and no logger may join before all that are inherited are
+  // paid.
+  bool owes_image() const { return imager_ && imager_->owes(); }
+  void start_images();
+  void continue_image();
 
   // Seals the open round if commands wait for it and it may go, or if a heartbeat is due.
   bool seal(Instant now);
@@ -97,6 +106,8 @@ class Rounds {
   Context& context_;
   RecentWrites recent_writes_;
   WriteShare write_share_;
+  std::optional<Imager> imager_;
+  Offset shown_;                    // How much of the stream replies may show.
   std::deque<Sealed> uncommitted_;  // Their rounds are consecutive, but for confirmed ones that had no bytes.
   bool wanted_ = true;
   bool urgent_ = false;  // As last_urgent(), of the open round.

@@ -29,7 +29,7 @@ void TailState::finish_loading(const Disk::Loaded& loaded) {
 std::optional<TailSummary> Tail::summary() const {
   const log::TailMarked& now = facts();
   if (!now.id) return std::nullopt;
-  TailSummary summary{now.id, now.shard, now.epoch, now.history.latest(), now.start};
+  TailSummary summary{now.id, now.shard, now.epoch, now.history.latest(), now.start, {}, now.has_images()};
   if (now.proof) summary.end = now.history.position(synced_end());
   return summary;
 }
@@ -94,8 +94,10 @@ void Tail::snapshot_began() {
 }
 
 bool Tail::lets_publish(std::optional<ShardId> shard, Position held) const {
-  return !before_snapshot_ ||
-         (!pinned_ && shard == facts().shard && held >= facts().history.position(*before_snapshot_));
+  if (!before_snapshot_) return true;
+  const bool lacks_it = may_be_laid_ && held.tenure > facts().history.latest() && !QUORATE_BROKEN("L9_kept");
+  return !pinned_ && !lacks_it && shard == facts().shard &&
+         held >= facts().history.position(*before_snapshot_);
 }
 
 void Tail::snapshot_published() {

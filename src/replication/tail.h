@@ -59,6 +59,8 @@ class Tail {
   void snapshot_began();
   bool lets_publish(std::optional<ShardId> shard, Position held) const;
   void snapshot_published();
+  // While the record names a tail to lay, a copy of a later tenure may lack the writes of this one (L9).
+  void set_to_be_laid(bool is) { may_be_laid_ = is; }
 
  private:
   void write(const log::Record& record);
@@ -72,6 +74,7 @@ class Tail {
   Offset kept_;
   bool pinned_ = false;
   bool drop_due_ = false;
+  bool may_be_laid_ = true;                // Until a View says.
   std::optional<Offset> before_snapshot_;  // Where the part ends that the latest snapshot would replace.
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/entry.h"
 #include "base/testing.h"
+#include "replication/overlay.h"
 
 namespace quorate::replication {
 namespace {
@@ -42,25 +43,45 @@ EntrySource entries_of_tail(Context& context, std::optional<TailReader>& reader,
   };
 }
 
+// It ends as soon as `source` does, since what is still held then was never acknowledged.
+EntrySource overlay_of_tail(Context& context, std::optional<TailReader>& reader, Offset anchor) {
+  return [source = entries_of_tail(context, reader, {.next = anchor}),
+          overlay = Overlay(anchor, SlotSet::all())](std::string& entries) mutable {
+    std::string run;
+    const bool last = source(run);
+    overlay.take(run, entries);
+    return last;
+  };
+}
+
 }  // namespace
 
 void TailSaver::save(const SlotSet& slots) {
   Tail& tail = context_.copy.tail();
-  if (tail.id() == saved_ || tail.synced_end() == tail.facts().start) return;
+  if (tail.id() == saved_ || tail.id() == laid_ || tail.synced_end() == tail.facts().start) return;
   logger_.stop();
   tail.pin();
   saved_ = tail.id();
   context_.note("shard {} has gone on without writes that this node has logged; setting them aside",
                 tail.facts().shard.value);
-  saving_ = {tail.facts().shard, tail.facts().history.position(tail.synced_end()), slots,
-             std::bind_front(entries_of_tail, std::ref(context_), std::ref(reader_),
-                             first_entry_of_tail(context_.copy))};
+  const log::TailMarked& facts = tail.facts();
+  saving_ = {facts.shard, facts.history.position(tail.synced_end()), slots, facts.has_images()};
+  if (facts.has_images()) {
+    saving_->open =
+        std::bind_front(overlay_of_tail, std::ref(context_), std::ref(reader_), *facts.images_from);
+  } else {
+    saving_->open = std::bind_front(entries_of_tail, std::ref(context_), std::ref(reader_),
+                                    first_entry_of_tail(context_.copy));
+  }
 }
 
 void TailSaver::on(const TailRevived& revived) {
   const Tail& tail = context_.copy.tail();
   if (!tail.id() || tail.facts().shard != revived.shard || QUORATE_BROKEN("L7_saved")) return;
   const Position end = tail.facts().history.position(tail.synced_end());
+  for (const Revival& revival : revived.revivals) {
+    if (revival.overrules(end)) laid_ = revival.laid;
+  }
   if (const std::optional<SlotSet> slots = slots_overruled(revived.revivals, end)) save(*slots);
 }
 

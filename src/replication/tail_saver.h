@@ -26,6 +26,7 @@ class TailSaver {
   std::optional<OverruledTail> saving_;
   std::optional<TailReader> reader_;  // Here, since the Host may outlive the Disk.
   CopyId saved_;
+  CopyId laid_;  // By the last recovery that overruled the tail, which has so kept its writes (L9).
   CopyId compared_;
   Tenure compared_with_;
 };

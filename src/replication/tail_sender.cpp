@@ -58,7 +58,7 @@ bool TailSender::seal(LinkId link, const wire::Seal& request) {
   const log::TailMarked& facts = tail.facts();
   wire::send(context_.host, link,
              wire::Sealed{facts.history, facts.start, tail.synced_end(), facts.commit,
-                          facts.proof.value_or(TailProof::kComplete)});
+                          facts.proof.value_or(TailProof::kComplete), facts.images_from});
   return true;
 }
 

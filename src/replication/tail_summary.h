@@ -13,8 +13,9 @@ struct TailSummary {
   Tenure tenure;
   Offset start;
   std::optional<Position> end;  // None while it may still grow.
+  bool has_images = false;      // So a recovery can lay it over any copy (L9).
 
-  QUORATE_FIELDS(id, shard, epoch, tenure, start, end)
+  QUORATE_FIELDS(id, shard, epoch, tenure, start, end, has_images)
   friend bool operator==(const TailSummary&, const TailSummary&) = default;
 };
 

@@ -5,8 +5,9 @@ import signal
 from harness import wait_until
 
 
-def lose_two(make_cluster, **settings):
-    """Returns the cluster, shard 0's primary, the replica that died last, and the spare."""
+def lose_two(make_cluster, early=lambda *_: None, late=lambda *_: None, **settings):
+    """Returns the cluster, shard 0's primary, the replica that died last, and the spare. The replica that dies
+    first has what `early` writes, and lacks what `late` writes."""
     cluster = make_cluster(shards=5, spares=1, restart_wait="1s", **settings)
     in_sync = {id for shard in cluster.status()["shards"] for id in shard["in_sync"]}
     (spare,) = [node for node in cluster.nodes if node.id not in in_sync]
@@ -17,8 +18,10 @@ def lose_two(make_cluster, **settings):
         assert primary.call("SET", cluster.key(0, "probe"), f"{number:03}" * 50_000) == "OK"
     primary.call("BGSAVE")
     wait_until(lambda: primary.info()["aof_rewrite_in_progress"] == "0", "the compaction")
+    early(cluster, primary, first)
     first.kill()
     wait_until(lambda: len(cluster.copies(0)) == 2, "one copy to be dropped")
+    late(cluster, primary)
     second.kill()
     wait_until(lambda: cluster.copies(0) == [primary], "the primary to be alone")
     return cluster, primary, second, spare
@@ -89,9 +92,12 @@ def test_a_recovery_keeps_the_log_of_a_logger_that_was_rebooted(make_cluster):
 
 
 def test_a_logger_that_returns_after_a_recovery_saves_its_log_as_a_backup(make_cluster):
-    cluster, primary, second, spare = lose_two(make_cluster)
+    assert_a_late_logger_saves_its_log(make_cluster, *lose_two(make_cluster))
+
+
+def assert_a_late_logger_saves_its_log(make_cluster, cluster, primary, second, spare):
     values, key = log_writes(cluster, primary, spare), cluster.key(0)
-    assert primary.call("LPOP", key) == values[0]  # The logger never had that element.
+    assert primary.call("LPOP", key) == values[0]
     cluster.kill([primary, spare])
     second.start()
     wait_until(lambda: second.admin("STATUS")["shards"][0]["state"] == "down", "the shard to be down")

@@ -107,7 +107,10 @@ void Front::answer(Reply reply) {
     world_.check_copies_had(reply.execution->value.last, *replica_.view());
   world_.history.answer(*reply.execution);
   world_.answered(reply.tenure, reply.end);
-  if (replica_.view()->logger) world_.history.make_durable(*reply.execution);
+  if (const replication::View& view = *replica_.view(); view.logger) {
+    world_.history.make_durable(*reply.execution);
+    if (view.imaged && reply.command.write) world_.history.make_logged(*reply.execution, *view.anchor);
+  }
   tell(reply.command, Outcome::kDone);
   if (reply.command.wait_for_disk) awaiting_disk_.push_back(std::move(reply));
 }

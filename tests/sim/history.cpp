@@ -69,11 +69,17 @@ void History::make_durable(const Execution& command) {
   key.durable = std::max<std::size_t>(key.durable, command.value.length);
 }
 
-void History::accept_loss(const SlotSet& slots, bool keep_durable) {
+void History::make_logged(const Execution& command, Offset anchor) {
+  Key& key = keys_[command.slot];
+  key.logged = std::max<std::size_t>(key.logged, command.value.length);
+  key.anchor = anchor;
+}
+
+void History::accept_loss(const SlotSet& slots, bool keep_durable, std::optional<Offset> laid) {
   accepted_loss_ = true;
   for (auto& [slot, key] : keys_) {
     if (!slots.contains(slot)) continue;
-    if (!keep_durable) key.durable = 0;
+    if (!keep_durable) key.durable = key.logged = laid == key.anchor ? key.logged : 0;
     key.branch.resize(key.durable);
   }
 }

@@ -38,8 +38,11 @@ class History {
   void refuse(const Execution& command);
   // The value is on the disk of every in-sync copy, so that even an accepted loss must keep it.
   void make_durable(const Execution& command);
-  // An operator has accepted that the slots may go back. The next reply of each says to where.
-  void accept_loss(const SlotSet& slots, bool keep_durable);
+  // The write was acknowledged under a logger whose tail has images from that anchor on.
+  void make_logged(const Execution& command, Offset anchor);
+  // An operator has accepted that the slots may go back. The next reply of each says to where. They keep
+  // what was logged, if the tail from the anchor `laid` is to be laid.
+  void accept_loss(const SlotSet& slots, bool keep_durable, std::optional<Offset> laid = {});
   bool has_accepted_loss() const { return accepted_loss_; }
 
   const Value& result_of(WriteId write) const { return writes_.at(write).value; }
@@ -65,6 +68,8 @@ class History {
   struct Key {
     std::vector<WriteId> branch;  // The longest value in any reply.
     std::size_t durable = 0;
+    std::size_t logged = 0;
+    Offset anchor;  // Of the tail that has those.
     std::map<Epoch, NodeNumber> servers;
     Instant last_write;
   };

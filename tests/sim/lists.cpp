@@ -1,6 +1,7 @@
 #include "sim/lists.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "base/check.h"
@@ -25,6 +26,8 @@ std::optional<Effect> effect_in(const Entry& entry) {
   if (entry.effects.front() != '\0') return decoded<Effect>(entry.effects);
   return decoded<Effect>(kMessagesEffect + std::string(entry.effects.substr(1)));
 }
+
+bool changes_a_list(const Entry& entry) { return !entry.effects.empty() && entry.slot != kLibrarySlot; }
 
 void add_entry(std::string& entries, Slot slot, const Effect& effect) {
   const std::size_t start = begin_entry(entries, slot);
@@ -97,6 +100,56 @@ class Lists::Dirty final : public replication::DirtyKeys {
   mutable bool spreading_ = true;
 };
 
+// No write runs while a list is owed, so a long one can be read in parts.
+class Lists::Images final : public replication::KeyImages {
+ public:
+  explicit Images(Lists& lists) : lists_(lists) { ++lists_.open_cursors_; }
+  ~Images() override { --lists_.open_cursors_; }
+
+  bool note(std::string_view entries, std::string& names) override {
+    while (const auto entry = take_entry(entries)) {
+      if (!changes_a_list(*entry)) continue;
+      const std::optional<Effect> effect = effect_in(*entry);
+      if (!effect) return false;
+      QUORATE_CHECK(sent_ == 0);
+      if (effect->replaces) {
+        owed_.erase(entry->slot);
+        whole_.insert(entry->slot);
+      } else if (!whole_.contains(entry->slot) && owed_.insert(entry->slot).second) {
+        ByteWriter(names).fixed(entry->slot);
+      }
+    }
+    return entries.empty();
+  }
+
+  void owe(std::string_view names) override {
+    for (ByteReader in(names); in.left() > 0;) owed_.insert(in.fixed<Slot>());
+  }
+
+  bool owes() const override { return !owed_.empty(); }
+
+  // A write counts for much, so that the lists of a short run take several steps.
+  void describe(std::string& image, std::size_t budget) override {
+    for (std::size_t room = budget / 64 + 1; owes() && room > 0;) {
+      const Slot slot = *owed_.begin();
+      const auto list = lists_.lists_.find(slot);
+      const auto left =
+          list == lists_.lists_.end() ? std::span<WriteId>() : std::span(list->second.writes).subspan(sent_);
+      const auto part = left.first(std::min(left.size(), room));
+      add_entry(image, slot, {sent_ == 0, {part.begin(), part.end()}, ""});
+      room -= part.size();
+      sent_ = part.size() < left.size() ? sent_ + part.size() : 0;
+      if (sent_ == 0) whole_.insert(owed_.extract(slot));
+    }
+  }
+
+ private:
+  Lists& lists_;
+  std::set<Slot> whole_;
+  std::set<Slot> owed_;
+  std::size_t sent_ = 0;  // Of the first that is owed.
+};
+
 Value Lists::read(Slot slot) const {
   const auto list = lists_.find(slot);
   return list == lists_.end() ? Value{} : list->second.value;
@@ -118,7 +171,7 @@ std::vector<Slot> Lists::slots() const {
 bool Lists::apply(std::string_view entries) {
   if (dirty_ != nullptr && entries.empty()) dirty_->pieces_came();
   while (const auto entry = take_entry(entries)) {
-    if (entry->effects.empty() || entry->is_mark()) continue;
+    if (!changes_a_list(*entry)) continue;
     const auto effect = effect_in(*entry);
     QUORATE_CHECK(effect.has_value());
     if (dirty_ != nullptr) dirty_->before(entry->slot, *effect);
@@ -145,7 +198,7 @@ std::unique_ptr<replication::SnapshotCursor> Lists::snapshot(const SlotSet& slot
 std::unique_ptr<replication::DirtyKeys> Lists::forget(std::string_view entries) {
   SlotSet touched;
   while (const auto entry = take_entry(entries)) {
-    if (entry->effects.empty() || entry->is_mark()) continue;
+    if (!changes_a_list(*entry)) continue;
     if (effect_in(*entry).value().replaces) return nullptr;
     touched = touched | SlotSet(entry->slot, entry->slot);
   }
@@ -161,9 +214,13 @@ std::unique_ptr<replication::SnapshotCursor> Lists::snapshot_of(std::string_view
 std::optional<std::vector<std::uint64_t>> Lists::keys_in(std::string_view entries) const {
   std::vector<std::uint64_t> keys;
   while (const auto entry = take_entry(entries)) {
-    if (!entry->effects.empty() && !entry->is_mark()) keys.push_back(entry->slot);
+    if (changes_a_list(*entry)) keys.push_back(entry->slot);
   }
   return keys;
+}
+
+std::unique_ptr<replication::KeyImages> Lists::key_images(const SlotSet& /*skipped*/) {
+  return std::make_unique<Images>(*this);
 }
 
 void Lists::describe_drop(const SlotSet& slots, std::string& entries) const {

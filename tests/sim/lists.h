@@ -36,12 +36,14 @@ class Lists final : public replication::Dataset {
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
   std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
   std::optional<std::vector<std::uint64_t>> keys_in(std::string_view entries) const override;
+  std::unique_ptr<replication::KeyImages> key_images(const SlotSet& skipped) override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::uint64_t snapshot_bytes() const override;
 
  private:
   class Cursor;
   class Dirty;
+  class Images;
 
   struct List {
     std::vector<WriteId> writes;

@@ -86,9 +86,12 @@ bool recover(World& world, NodeNumber node, const Nodes& gone) {
     const auto damaged = [&](const cluster::Member& member) {
       return world.records.copy(member.copy).damaged;
     };
+    const bool lays =
+        record.logger && shard["log_of"] == record.logger->node.hex() && !damaged(*record.logger);
     world.history.accept_loss(
         record.incoming ? record.slots | record.incoming->slots : record.slots,
-        std::ranges::none_of(record.in_sync, damaged) || logger_keeps_every_write(world, record));
+        std::ranges::none_of(record.in_sync, damaged) || logger_keeps_every_write(world, record),
+        lays ? record.anchor : std::nullopt);
   }
   return true;
 }

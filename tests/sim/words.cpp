@@ -152,6 +152,7 @@ std::string words(const World& world, const Report& report) {
           },
           [](const replication::Surging&) { return std::string("surging"); },
           [](const Abdicate&) { return std::string("abdicate"); },
+          [](const replication::Laid&) { return std::string("laid"); },
           [](const Paused& held) { return "held " + brief(held.id); },
           [](const TransferEnded& ended) {
             return fmt::format("transfer {:x} {}", ended.id.value, ended.copied ? "copied" : "failed");

@@ -191,11 +191,11 @@ void Recovery::repeat_orders() {
     outbox_.reply(Sender{{.node = id}, node->address}, Reborn{map_.cluster}, former);
     outbox_.send(id, Probe{});
   }
-  for (const auto& [record, tenure, choice, left_alone, ended] : revivals_) {
+  for (const auto& [record, tenure, choice, left_alone, ended, lay] : revivals_) {
     if (!choice || record->tenure != tenure) continue;
     if (choice->draining) outbox_.send(choice->id, Drain{choice->run, true});
     if (choice->shard != record->shard()) outbox_.send(choice->id, Assign{choice->version, record->shard()});
-    outbox_.send(choice->id, Revive{tenure, ended});
+    outbox_.send(choice->id, Revive{tenure, ended, lay});
   }
 }
 

@@ -96,6 +96,25 @@ RevivalPlanner::Nodes RevivalPlanner::out_of_reach_of(const Record& record) cons
   return nodes;
 }
 
+// Those in reach whose tails can be laid over the survivor's data, or over nothing, and go further (L9). One
+// that may still grow comes first, and then the furthest.
+RevivalPlanner::Nodes RevivalPlanner::loggers_ahead_of(const Record& record,
+                                                       const NodeEntry* survivor) const {
+  Nodes loggers;
+  if (map_.is_exposed(record)) return loggers;  // A tail may be of the other history.
+  const Position held = survivor ? holding_of(survivor).position : Position();
+  const IdleData data = survivor ? survivor->idle_data.value_or(IdleData()) : IdleData();
+  for (const NodeEntry& node : map_.nodes()) {
+    if (!holdings_.contains(node.id) || !has_logged(node, record) || !node.tail->has_images) continue;
+    const replication::Spliced* spliced = splice_of(data, node.tail->id);
+    if ((!node.tail->end || *node.tail->end > held) && !(spliced && spliced->proof)) loggers.push_back(&node);
+  }
+  std::ranges::sort(loggers, std::greater{}, [&](const NodeEntry* node) {
+    return std::tuple(!node->tail->end, node->tail->end, record.logged_by(node->id), node->id);
+  });
+  return loggers;
+}
+
 // The shard that must come back first, and settle which of the two has some slots.
 std::optional<ShardId> RevivalPlanner::awaited_by(const Record& record) const {
   if (const Record* rival = rival_for_slots(map_, record)) return rival->shard();
@@ -129,12 +148,17 @@ std::string RevivalPlanner::why_leave_alone(const Record& record, const Recovery
     return fmt::format("{} has yet to copy the log that {} has kept. Run recover again in a moment",
                        best->name(), logger->name());
   }
+  if (const Nodes loggers = loggers_ahead_of(record, best); !loggers.empty() && !loggers.front()->tail->end) {
+    return fmt::format("{} is still logging for its last primary. Run recover again in a moment",
+                       loggers.front()->name());
+  }
   if (awaits_source(map_, record) && !(best && record.find(best->id))) {
     return fmt::format("Shard {} has yet to keep or give up slots {}. Run recover again once it has",
                        record.incoming->peer.value, record.incoming->slots.text());
   }
   if (!best && !scope.all && scope.named.empty() && !out_of_reach_of(record).empty())
-    return fmt::format("Start its nodes, or give --shard {} to bring it back empty", record.shard().value);
+    return fmt::format("Start its nodes, or give --shard {} to bring it back {}", record.shard().value,
+                       loggers_ahead_of(record, best).empty() ? "empty" : "from its logger's log alone");
   return {};
 }
 
@@ -148,6 +172,9 @@ std::vector<RevivalPlan> RevivalPlanner::plan(const RecoveryScope& scope) const 
         .record = &record, .tenure = record.tenure, .left_alone = why_leave_alone(record, scope)};
     const Nodes survivors = survivors_of(record);
     if (plan.left_alone.empty() && !survivors.empty()) plan.choice = survivors.front();
+    if (const Nodes loggers = loggers_ahead_of(record, plan.choice);
+        plan.left_alone.empty() && !loggers.empty())
+      plan.lay = Member{loggers.front()->id, loggers.front()->tail->id};
     plans.push_back(std::move(plan));
   }
   choose_empty_nodes(plans);
@@ -211,15 +238,29 @@ std::string RevivalPlanner::risk_to_outsider(const Record& record, const NodeEnt
   return risk + risk_to_loggers(record, survivor) + risk_of_moves(record, survivor);
 }
 
-// Names each node that has logged writes which the chosen one may lack.
-std::string RevivalPlanner::risk_to_loggers(const Record& record, const NodeEntry* choice) const {
+std::string RevivalPlanner::risk_beside_a_tail(const RevivalPlan& plan) const {
+  const Record& record = *plan.record;
+  const NodeEntry* logger = map_.node(plan.lay->node);
+  const bool has_data = holding_of(plan.choice).has_data_of(record.shard());
+  return fmt::format("the log that {} has kept gives each key that was changed while it logged, whole. {}{}",
+                     logger->name(),
+                     has_data ? "Other keys go back to when the best survivor fell out of sync"
+                              : "All other keys are lost, since no node in reach holds the shard's data",
+                     has_data ? risk_of_moves(record, plan.choice) : "") +
+         risk_to_loggers(record, plan.choice, logger);
+}
+
+// Names each node that has logged writes which the chosen one may lack, even with the tail that it lays.
+std::string RevivalPlanner::risk_to_loggers(const Record& record, const NodeEntry* choice,
+                                            const NodeEntry* laid) const {
   const IdleData data = choice->holds_data_of(record.shard()) ? *choice->idle_data : IdleData();
+  const Position reached = laid ? *laid->tail->end : data.position;
   std::string risk;
   for (const NodeEntry& node : map_.nodes()) {
     if (!record.logged_by(node.id) && !has_logged(node, record)) continue;
     const replication::Spliced* spliced =
         splice_of(data, has_logged(node, record) ? node.tail->id : record.logger->copy);
-    const bool passed = has_logged(node, record) && node.tail->end && *node.tail->end <= data.position;
+    const bool passed = has_logged(node, record) && node.tail->end && *node.tail->end <= reached;
     if (passed || (spliced && spliced->proof)) continue;
     risk += fmt::format(
         ". Its logger {} {}", node.name(),
@@ -255,16 +296,17 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
     }
   }
   if (const Position committed = known_committed(map_, record);
-      committed > holding_of(plan.choice).position) {
+      committed > (plan.lay ? *map_.node(plan.lay->node)->tail->end : holding_of(plan.choice).position)) {
     damage += fmt::format(". The folders are older or damaged: the shard had reached offset {} of tenure {}",
                           committed.offset.value, committed.tenure.value);
-  } else if (damage.empty() && record.find(plan.choice->id) && has_only_doubted_logs(map_, record) &&
-             out_of_reach_of(record).empty()) {
+  } else if (damage.empty() && !plan.lay && record.find(plan.choice->id) &&
+             has_only_doubted_logs(map_, record) && out_of_reach_of(record).empty()) {
     return "nothing, if these folders were copied after the shard's last write, as when a stopped cluster is "
            "moved. Otherwise every write since they were copied is lost";
   }
   std::string risk =
-      !holding_of(plan.choice).has_data_of(record.shard())
+      plan.lay ? risk_beside_a_tail(plan)
+      : !holding_of(plan.choice).has_data_of(record.shard())
           ? "no node in reach holds its data: its slots come back empty"
       : !record.find(plan.choice->id) ? risk_to_outsider(record, plan.choice)
       : record.logger && damage.empty()
@@ -275,8 +317,8 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
           ? "writes acknowledged after the end of this node's log are lost, even those followed by WAITAOF"
           : "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are "
             "kept, unless its disk was rolled back or damaged";
-  if (!holding_of(plan.choice).has_data_of(record.shard()) ||
-      (record.find(plan.choice->id) && !record.logger))
+  if (!plan.lay && (!holding_of(plan.choice).has_data_of(record.shard()) ||
+                    (record.find(plan.choice->id) && !record.logger)))
     risk += risk_to_loggers(record, plan.choice);
   risk += damage;
   if (plan.choice->draining) risk += ". Its drain ends";
@@ -316,6 +358,7 @@ Json RevivalPlanner::describe(const RevivalPlan& plan) const {
           {"slots", json_of(slots_at_stake(map_, record))},
           {"why", condition_of(map_, record).why},
           {"choice", plan.choice ? Json(plan.choice->id.hex()) : Json()},
+          {"log_of", plan.lay ? Json(plan.lay->node.hex()) : Json()},
           {"left_alone", !plan.left_alone.empty()},
           {"awaits", awaited ? Json(awaited->value) : Json()},
           {"risk", risk_of(plan)},

@@ -26,7 +26,8 @@ struct RevivalPlan {
   Tenure tenure;
   const NodeEntry* choice = nullptr;
   std::string left_alone;     // Why, and what to do about it.
-  std::vector<CopyId> ended;  // For Revive.
+  std::vector<CopyId> ended;  // For Revive,
+  std::optional<Member> lay;  // as is this.
 };
 
 class RevivalPlanner {
@@ -48,9 +49,12 @@ class RevivalPlanner {
   Nodes out_of_reach_of(const Record& record) const;
   std::optional<ShardId> awaited_by(const Record& record) const;
   std::string why_leave_alone(const Record& record, const RecoveryScope& scope) const;
+  Nodes loggers_ahead_of(const Record& record, const NodeEntry* survivor) const;
   void choose_empty_nodes(std::vector<RevivalPlan>& plans) const;
   std::string risk_to_outsider(const Record& record, const NodeEntry* survivor) const;
-  std::string risk_to_loggers(const Record& record, const NodeEntry* choice) const;
+  std::string risk_beside_a_tail(const RevivalPlan& plan) const;
+  std::string risk_to_loggers(const Record& record, const NodeEntry* choice,
+                              const NodeEntry* laid = nullptr) const;
   std::string risk_of_moves(const Record& record, const NodeEntry* survivor) const;
 
   const Map& map_;

@@ -137,6 +137,7 @@ void Assignment::review_tail() {
   if (!status_->tail || !map_.formed()) return;
   const replication::TailSummary& tail = *status_->tail;
   const Record* record = map_.record(tail.shard);
+  if (record && record->laying && record->laying->copy == tail.id) return void(bound_ = tail.shard);
   // A recovery of lost voters gives a later epoch even to a record from before the tail.
   if (!record || record->retired() || holds_nothing(map_, *record) ||
       (record->epoch > tail.epoch && map_.roll().vouches_for(*record) &&
@@ -253,7 +254,7 @@ void Assignment::order_revived() {
 void Assignment::order_tail_revived() {
   const Record* logged = status_->tail ? map_.record(status_->tail->shard) : nullptr;
   if (!logged || logged->revivals.empty()) return;
-  const std::pair news(status_->tail->id, logged->revivals.back().tenure);
+  const std::pair news(status_->tail->id, logged->revivals);
   if (std::exchange(tail_revived_, news) != news)
     orders_.add(replication::TailRevived{logged->shard(), logged->revivals});
 }
@@ -288,6 +289,11 @@ void Assignment::order_view(const Record& record) {
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
   if (record.logger) view.logger = {record.logger->copy, record.logger->node};
   view.anchor = record.anchor;
+  view.imaged = record.imaged;
+  if (record.laying) {
+    const NodeEntry* logger = map_.node(record.laying->node);
+    view.lay = {record.laying->copy, logger ? logger->address : Address()};
+  }
   if (record.shown) view.shown = record.shown->offset;
   if (const NodeEntry* source = tail_to_splice(map_, record, map_.self());
       source && !may_lead(map_, record, map_.self()))

@@ -112,9 +112,10 @@ class Assignment {
   bool stale_ = true;
   bool founding_ = false;
   bool may_rebuild_ = false;
-  std::optional<replication::View> view_;   // The last sent.
-  replication::Revived revived_;            // Likewise.
-  std::pair<CopyId, Tenure> tail_revived_;  // The tail, and the last recovery that it has been told of.
+  std::optional<replication::View> view_;  // The last sent.
+  replication::Revived revived_;           // Likewise.
+  std::pair<CopyId, std::vector<replication::Revival>>
+      tail_revived_;  // The tail, and the last recovery that it has been told of.
   bool discarded_ = false;
   CopyId reread_;  // The last that was told to.
   CopyId ended_;   // Likewise.

@@ -47,6 +47,11 @@ void PendingChanges::on(const replication::Abdicate& abdicate) {
   pending_.abdicated_until = timers_.now() + timing_.abdication_lasts;
 }
 
+void PendingChanges::on(const replication::Laid& laid) {
+  follow_tenure();
+  pending_.laid |= leads(laid.tenure);
+}
+
 void PendingChanges::on(const Sender& from, const Quit& quit) {
   learner_.learn(quit.entry);
   follow_tenure();
@@ -72,7 +77,7 @@ std::optional<Member> PendingChanges::admissible(const Admission& admission) con
 }
 
 WantedChanges PendingChanges::wanted_changes() const {
-  WantedChanges wanted_changes{.replicas_stand_by = cold_start_.replicas_stand_by()};
+  WantedChanges wanted_changes{.replicas_stand_by = cold_start_.replicas_stand_by(), .laid = pending_.laid};
   for (const Eviction& eviction : pending_.evictions) wanted_changes.evict.push_back(eviction.wish);
   for (const Admission& admission : pending_.admissions) {
     const std::optional<Member> member = admissible(admission);

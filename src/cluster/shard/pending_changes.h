@@ -37,6 +37,7 @@ class PendingChanges {
   void on(const replication::Admit& admit);
   void on(const replication::Evict& evict);
   void on(const replication::Abdicate& abdicate);
+  void on(const replication::Laid& laid);
   void on(const Sender& from, const Quit& quit);
 
   // Forgets what is done or no longer wanted, and answers Admits.
@@ -61,6 +62,7 @@ class PendingChanges {
     std::vector<Admission> admissions;
     std::vector<Eviction> evictions;
     Instant abdicated_until = kNever;
+    bool laid = false;
   };
 
   void follow_tenure();  // Drops what was asked in another.

@@ -133,6 +133,35 @@ void list_eligible(const Map& map, Change& change, const Record& base) {
     note(change, EventKind::kSettle, base.primary().node, "no other copy may take over now");
 }
 
+// The tail's node then saves it as a backup (L7).
+void give_up_laying(const Map& map, Change& change, std::string_view why) {
+  const Member tail = *std::exchange(change.record.laying, std::nullopt);
+  for (replication::Revival& revival : change.record.revivals) {
+    if (revival.laid == tail.copy) revival.laid = {};
+  }
+  note(change, EventKind::kRecover, tail.node,
+       fmt::format("goes on without the rest of the log that {} has kept: {}", map.name(tail.node), why));
+}
+
+// L9. A tail may be laid again and again, but never over a write that a client has made since. Only a record
+// that is known to be the latest shows that there is none.
+void review_laying(const Map& map, Change& change, const Record& base, bool laid) {
+  Record& record = change.record;
+  if (!record.laying) return;
+  const NodeEntry* logger = map.node(record.laying->node);
+  if (laid) {
+    const NodeId node = std::exchange(record.laying, std::nullopt)->node;
+    note(change, EventKind::kRecover, node,
+         fmt::format("has all the writes of the log that {} has kept", map.name(node)));
+  } else if (!logger || logger->forgotten()) {
+    give_up_laying(map, change, "that node is forgotten");
+  } else if (!map.roll().remembers(base)) {
+    give_up_laying(map, change, "the voters may have forgotten later records");
+  } else if (record.primary().node != base.primary().node) {
+    give_up_laying(map, change, "another node has taken over");
+  }
+}
+
 void note_move(Change& change, const Move& move, std::string_view step) {
   note(change, EventKind::kMove, change.record.primary().node,
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
@@ -232,6 +261,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   drop_gone_replicas(map, change);
   tidy_sidelined(map, record);
   abandon_move(change);
+  review_laying(map, change, base, false);
   return change;
 }
 
@@ -279,6 +309,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
       note(change, EventKind::kHeal, slow.node, fmt::format("{}, which was slow, has left", node->name()));
   }
   review_logger(map, change, wanted_changes);
+  review_laying(map, change, base, wanted_changes.laid);
   list_eligible(map, change, base);
   tidy_sidelined(map, change.record);
   follow_ack_after(map, change);
@@ -334,7 +365,8 @@ std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntr
   return change;
 }
 
-std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
+std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                             const std::optional<Member>& lay) {
   if (base.retired() || map.live_copies(base) > 0 || unspliced_tail(map, base, self)) return std::nullopt;
   // The operator's choice may have lost its data since. It must not then wipe out another survivor's.
   const auto survives = [&](const NodeEntry& node) {
@@ -353,10 +385,12 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
                        self.idle_data->position.tenure == base.tenure &&
                        self.idle_data->position.offset >= *base.anchor;
   if (!goes_on) change.record.anchor.reset();
+  if (lay && change.record.laying) give_up_laying(map, change, "another log goes further");
+  if (lay) change.record.laying = lay;
   // Slots that another shard has too are given up, so the other copies set all their data aside.
   add_revival(change.record,
               {change.record.tenure, has_data && !rival ? self.idle_data->position : Position(),
-               slots_at_stake(map, base)});
+               slots_at_stake(map, base), lay ? lay->copy : CopyId()});
   for (; rival; rival = rival_for_slots(map, change.record)) give_up_slots(change.record, rival->slots);
   return change;
 }

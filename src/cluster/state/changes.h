@@ -39,6 +39,7 @@ struct WantedChanges {
   // Every replica is running, and has said under this roll that it knows of no later tenure (R5). One of them
   // would have begun it.
   bool replicas_stand_by = false;
+  bool laid = false;  // As replication::Laid says.
 };
 
 // `epoch` is the ballot's. The caller is the primary of `base`, in the tenure in which it is acting.
@@ -56,8 +57,9 @@ std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntr
 std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
                               const Sidelined& why);
 
-// Takes over a dead shard with no proof, on an operator's word.
-std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
+// Takes over a dead shard with no proof, on an operator's word. `lay` is as in Revive.
+std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                             const std::optional<Member>& lay = {});
 
 // Starts a shard that has no slots. `base` is null if it has never had a record.
 std::optional<Change> create_shard(const Map& map, const Record* base, const NodeEntry& self, Epoch epoch);

@@ -9,6 +9,14 @@ namespace {
 
 Condition condition_under_primary(const Map& map, const Record& record) {
   using enum Condition::State;
+  if (record.laying) {
+    const NodeEntry* logger = map.node(record.laying->node);
+    const std::string task = fmt::format("shard {} is being recovered from the log that {} has kept",
+                                         record.shard().value, map.name(record.laying->node));
+    if (logger && logger->alive() && logger->tail && logger->tail->id == record.laying->copy)
+      return {kElecting, task};
+    return {kDown, task + "; start that node, or stop and forget it to do without the rest of its log"};
+  }
   const std::size_t live = map.live_copies(record);
   if (live >= map.copies()) return {kOk};
   const std::string count =

@@ -130,8 +130,14 @@ struct Record {
   bool was_led_from(const Address& address) const;
   void note_leader(const Address& address);
 
+  // From level 5: the stream has images of the keys that it changes after the anchor (L8).
+  bool imaged = false;
+  // From level 5: a tail that the primary is to lay over the data with which it was recovered (L9).
+  std::optional<Member> laying;
+
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived, eligible, shown, had, logger, anchor, appointed, leaders)
+                 ack_after, outlived, eligible, shown, had, logger, anchor, appointed, leaders, imaged,
+                 laying)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&

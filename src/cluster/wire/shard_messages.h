@@ -68,7 +68,8 @@ struct Revive {
   Tenure tenure;
   // The record must name one of these copies, or its own may be serving (D1). Release 0.2.1 leaves this out.
   std::optional<std::vector<CopyId>> ended;
-  QUORATE_FIELDS(tenure, ended)
+  std::optional<Member> lay;  // A tail to lay over that data (L9).
+  QUORATE_FIELDS(tenure, ended, lay)
 
   bool overrules(const Record& record) const {
     return !ended || std::ranges::any_of(*ended, [&](CopyId copy) { return record.find(copy) != nullptr; });

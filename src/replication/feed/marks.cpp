@@ -24,6 +24,17 @@ void MarkIndex::note(const Mark& mark, Offset at) {
     if (landings_.size() == kMostLandings) landings_.pop_front();
     landings_.push_back({at, arrival->slots, arrival->source});
   }
+  if (const auto* image = std::get_if<Image>(&mark); image != nullptr && image->last) owed_.reset();
+  if (const auto* owed = std::get_if<Owed>(&mark)) {
+    if (owed->opens || owed->since == at) {
+      owed_ = *owed;
+      owed_->opens = true;
+    } else if (owed_ && owed_->since == owed->since) {
+      owed_->names += owed->names;
+    } else {
+      owed_.reset();
+    }
+  }
 }
 
 void MarkIndex::cut(Offset end) {

@@ -1,5 +1,6 @@
-// Marks: entries that change no data, and tell a feed when the others ran and where slots came from. Being in
-// the stream, they outlast whatever the stream does. docs/dev/design-feed.md has the rules.
+// Marks: entries that change no data. They tell a feed when the others ran and where slots came from, and
+// give a logger whole keys. Being in the stream, they outlast whatever the stream does.
+// docs/dev/design-feed.md and design-loggers.md have the rules.
 #pragma once
 
 #include <deque>
@@ -47,7 +48,25 @@ struct Arrival {
   QUORATE_FIELDS(slots, source, time, library)
 };
 
-using Mark = std::variant<TimeMark, Departure, Arrival>;
+// The entries from `since` on change these keys in part, so they are of no use without an image (L8).
+struct Owed {
+  Offset since;
+  std::string names;   // As in KeyImages.
+  bool opens = false;  // It is a primary's first, and names all that is owed.
+  SlotSet skipped;     // These slots get no images.
+
+  QUORATE_FIELDS(since, names, opens, skipped)
+};
+
+// Entries that describe the owed keys, for a reader that lacks their earlier values.
+struct Image {
+  std::string_view entries;
+  bool last = false;  // Nothing is owed after it.
+
+  QUORATE_FIELDS(entries, last)
+};
+
+using Mark = std::variant<TimeMark, Departure, Arrival, Owed, Image>;
 
 void append_mark(std::string& entries, const Mark& mark);
 // None for another entry, or a later release's mark. It points into the entry.
@@ -67,10 +86,13 @@ class MarkIndex {
 
   bool followed() const { return followed_; }
   const std::deque<Landing>& landings() const { return landings_; }  // Oldest first.
+  // All that an unfinished image is to describe, unless the copy has missed its first mark.
+  const std::optional<Owed>& owed() const { return owed_; }
 
  private:
   bool followed_ = false;
   std::deque<Landing> landings_;
+  std::optional<Owed> owed_;
 };
 
 }  // namespace quorate::feed

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "sim/hooks.h"
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -64,6 +65,29 @@ struct Bereft : Story {
     run_for(100ms);
     EXPECT_GE(process(second)->data().lists().read(key_of(0)).length, writes);
   }
+  // The copy that died first, and so does not reach the tail, may return. The shard is then down.
+  void lose_every_full_copy(bool older_returns) {
+    for (const NodeNumber node : {last, second}) destroy(node);
+    older_returns ? start(first) : destroy(first);
+    for (const NodeNumber node : nodes([&](NodeNumber each) { return process(each) != nullptr; })) {
+      if (process(node)->agent().map().self().shard != ShardId(0)) continue;
+      for (Socket* socket : process(node)->data().sockets()) socket->reset(false);
+    }
+    run_for(5s);
+  }
+  // Returns once the new primary has the tail to lay. Another node than the logger fetches it slowly.
+  void begin_recovery() {
+    network.impair({logger()}, {first}, {kLinkPackets, 0, 0, 30ms});
+    if (!recover(*this, primary(1)) || !run_until([&] { return record(0).laying.has_value(); }, 5s, 100us))
+      throw Violation{"no tail is laid", words(*this, record(0))};
+  }
+  void demand_logged_writes() {
+    if (!run_until([&] { return !record(0).laying; }, 20s))
+      throw Violation{"a shard stays down", words(*this, record(0))};
+    run_for(1s);
+    read(primary(0), 0);
+    finish();
+  }
   void finish() {
     network.copy_time = {};
     heal();
@@ -77,6 +101,27 @@ struct Bereft : Story {
   NodeNumber last = copies(0)[0];
   NodeNumber second = copies(0)[1];
   const NodeNumber first = copies(0)[2];
+};
+
+// The key of shard 0 is so long that its image takes several rounds, and a write has just called for one.
+struct MidImage : Bereft {
+  MidImage() : Bereft({.shards = 7, .spares = 1, .replication = {.frame_bytes = 64}}) {
+    clients.stop();
+    while (history.length(key_of(0)) < 500) write(last, 0);
+    kill(first);
+    run_for(2s);
+    write(last, 0);
+    run_for(100ms);
+    kill(second);
+    await_logger();
+    run_for(1s);
+    const replication::ShardCopy& replica = process(last)->data().replica();
+    const unsigned long images = probes().at("image_in_steps");
+    process(last)->submit({key_of(0), true});
+    run_until([&] { return probes().at("image_in_steps") > images; }, 1s, 10us);
+    const Offset written = replica.end().offset;
+    run_until([&] { return replica.committed() > written; }, 1s, 10us);
+  }
 };
 
 STORY(Logger, WritesResumeSoonAfterTheSecondDeath) {
@@ -284,7 +329,7 @@ STORY(Logger, WithBothDisksLostARecoveryLosesOnlyTheWritesSinceTheSecondDeath) {
   story.finish();
 }
 
-STORY(Logger, WithNoFullCopyLeftTheShardStaysDown) {
+STORY(Logger, WithNoFullCopyLeftTheShardStaysDownUntilItsTailIsLaid) {
   Bereft story;
   const NodeNumber logger = story.log_writes();
   story.kill(story.last);
@@ -295,6 +340,91 @@ STORY(Logger, WithNoFullCopyLeftTheShardStaysDown) {
 
   for (const NodeNumber node : {logger, story.last}) EXPECT_EQ(story.read(node, 0), Outcome::kRefused);
   EXPECT_THAT(story.answer("RECOVER", "{}")["shards"][0]["risk"].get<std::string>(),
+              HasSubstr("gives each key that was changed while it logged, whole. All other keys are lost"));
+  story.begin_recovery();
+  story.demand_logged_writes();
+  EXPECT_TRUE(story.machine(logger).tail_set_aside.empty());
+}
+
+STORY(Logger, ALayingOutlastsARestartOfEitherNode) {
+  for (const bool older_returns : {false, true}) {
+    for (const bool of_logger : {false, true}) {
+      for (const unsigned parts : {0, 1, 3}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", older_returns, of_logger, parts));
+        Bereft story({.shards = 7, .spares = 1, .replication = {.frame_bytes = 64}});
+        const NodeNumber logger = story.log_writes();
+        story.lose_every_full_copy(older_returns);
+        const unsigned long laid = probes().at("tail_laid");
+        story.begin_recovery();
+        story.run_until([&] { return probes().at("tail_laid") >= laid + parts; }, 5s, 10us);
+        ASSERT_TRUE(story.record(0).laying);
+        const NodeNumber node = of_logger ? logger : story.primary(0);
+        story.kill(node);
+        story.run_for(3s);
+        story.start(node);
+        story.run_for(5s);
+        // One that was recovered with no data has had no snapshot yet, and so restarts with none.
+        if (!older_returns && story.record(0).laying &&
+            story.answer("STATUS")["shards"][0]["state"] == "down") {
+          ASSERT_TRUE(recover(story, story.primary(1)));
+        }
+        story.demand_logged_writes();
+      }
+    }
+  }
+}
+
+// Random plans seldom lose every full copy, and their operator comes only once the faults have ended.
+STORY(Logger, LoggedWritesOutlastAnyRestartsBeforeAndDuringALaying) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Bereft story({.seed = seed, .shards = 7, .spares = 2, .replication = {.frame_bytes = 64U << seed % 3}});
+    const auto restart = [&](NodeNumber node, Duration within) {
+      story.run_for(story.stage.any_scale(100us, within));
+      story.kill(node);
+      story.run_for(story.stage.any_scale(1ms, 1s));
+      story.start(node);
+    };
+    story.lose_two();
+    story.await_logger();
+    for (unsigned left = story.stage.random.below(4); left > 0; --left) {
+      restart(story.stage.random.chance(0.7) ? story.last : story.logger(), 500ms);
+      story.demand_writes();
+      story.await_logger();
+    }
+    story.run_for(story.stage.any_scale(1ms, 1s));
+    const NodeNumber logger = story.logger();
+    story.lose_every_full_copy(true);
+    story.begin_recovery();
+    for (unsigned left = story.stage.random.below(3); left > 0; --left)
+      restart(story.stage.pick(Nodes{logger, story.first}), 300ms);
+    story.demand_logged_writes();
+  }
+}
+
+STORY(Logger, AShardWaitsForTheTailThatItLaysUntilItsNodeIsForgotten) {
+  Bereft story({.shards = 7, .spares = 1, .replication = {.frame_bytes = 64}});
+  const NodeNumber logger = story.log_writes();
+  story.lose_every_full_copy(true);
+  story.begin_recovery();
+  story.run_for(200ms);
+  const std::string id = story.machine(logger).folder.id.hex();
+  story.destroy(logger);
+  story.run_for(10s);
+  EXPECT_EQ(story.read(story.first, 0), Outcome::kRefused);
+  EXPECT_THAT(story.answer("STATUS").dump(), HasSubstr("stop and forget it to do without"));
+
+  story.history.accept_loss(story.record(0).slots, false);
+  ASSERT_TRUE(ask(story, story.primary(1), "FORGET", fmt::format(R"({{"node": "{}"}})", id)).ok);
+  story.demand_logged_writes();
+}
+
+STORY(Logger, ATailOfTheFourthLevelIsSavedAndNotLaid) {
+  Bereft story({.shards = 7, .spares = 1, .level = kFourthProtocolLevel});
+  const NodeNumber logger = story.log_writes();
+  story.lose_every_full_copy(false);
+
+  EXPECT_THAT(story.answer("RECOVER", R"({"all": true})")["shards"][0]["risk"].get<std::string>(),
               HasSubstr("its slots come back empty. Its logger"));
   EXPECT_TRUE(recover(story, story.primary(1)));
   story.finish();
@@ -571,6 +701,64 @@ void slots_are_on_their_way_to_a_shard_that_loses_two_copies() {
   if (story.record(0).slots != slots)
     throw Violation{"slots move to one full copy", words(story, story.record(0))};
   story.finish();
+}
+
+void only_a_logger_and_an_older_copy_are_left() {
+  Bereft story;
+  story.log_writes();
+  story.lose_every_full_copy(true);
+  story.begin_recovery();
+  story.run_for(20ms);
+  story.read(story.first, 0);
+  story.demand_logged_writes();
+}
+
+void a_primary_is_lost_during_an_image() {
+  MidImage story;
+  story.lose_every_full_copy(true);
+  story.begin_recovery();
+  story.demand_logged_writes();
+}
+
+void a_primary_restarts_during_an_image() {
+  MidImage story;
+  story.kill(story.last);
+  story.start(story.last);
+  story.run_for(5s);
+  story.await_logger();
+  const std::size_t acknowledged = story.history.length(story.key_of(0));
+  story.read(story.last, 0);
+  const std::size_t shown = story.history.length(story.key_of(0));
+  ASSERT_GT(shown, acknowledged);
+  story.lose_every_full_copy(true);
+  story.begin_recovery();
+  story.demand_logged_writes();
+  if (story.process(story.primary(0))->data().lists().read(story.key_of(0)).length < shown)
+    throw Violation{"an acknowledged write was lost", "a repeat would have got its reply"};
+}
+
+void a_recovered_primary_loses_power_as_it_lays_a_tail() {
+  Bereft story;
+  story.log_writes();
+  story.lose_every_full_copy(true);
+  story.begin_recovery();
+  story.process(story.first)->pause(Process::Part::kLog);
+  story.run_for(1s);
+  story.cut_power(story.first);
+  story.start(story.first);
+  story.demand_logged_writes();
+}
+
+void a_logger_is_recovered_from_its_own_tail() {
+  Bereft story({.shards = 7, .spares = 1, .replication = {.frame_bytes = 64}});
+  const NodeNumber logger = story.log_writes();
+  story.lose_every_full_copy(false);
+  const unsigned long laid = probes().at("tail_laid");
+  story.begin_recovery();
+  ASSERT_EQ(story.primary(0), logger);
+  story.run_until([&] { return probes().at("tail_laid") > laid; }, 5s, 10us);
+  for (Socket* socket : story.process(logger)->data().sockets()) socket->reset(false);
+  story.demand_logged_writes();
 }
 
 // The voters and the primary forget that it was ever named.

@@ -14,5 +14,10 @@ void a_copy_that_left_long_ago_meets_a_logger();
 void a_logger_comes_back_on_an_older_folder();
 void slots_are_on_their_way_to_a_shard_that_loses_two_copies();
 void only_a_logger_keeps_its_latest_folder();
+void only_a_logger_and_an_older_copy_are_left();
+void a_primary_is_lost_during_an_image();
+void a_primary_restarts_during_an_image();
+void a_recovered_primary_loses_power_as_it_lays_a_tail();
+void a_logger_is_recovered_from_its_own_tail();
 
 }  // namespace quorate::sim

@@ -16,6 +16,7 @@ class MockDataset : public Dataset {
   MOCK_METHOD(std::unique_ptr<DirtyKeys>, forget, (std::string_view), (override));
   MOCK_METHOD(std::optional<std::vector<std::uint64_t>>, keys_in, (std::string_view), (const, override));
   MOCK_METHOD(std::unique_ptr<SnapshotCursor>, snapshot_of, (std::string_view), (override));
+  MOCK_METHOD(std::unique_ptr<KeyImages>, key_images, (const SlotSet&), (override));
   MOCK_METHOD(void, describe_drop, (const SlotSet&, std::string&), (const, override));
   MOCK_METHOD(std::uint64_t, snapshot_bytes, (), (const, override));
 };
