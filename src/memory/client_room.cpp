@@ -9,7 +9,6 @@ namespace {
 
 // Measured by bench/memory's idle flood.
 constexpr std::size_t kBytesPerConnection = kKernelBytesPerSocket + (1 << 10);
-constexpr std::size_t kBytesPerTlsSession = 20 << 10;
 constexpr std::size_t kEnoughToLogIn = 16 << 10;
 
 }  // namespace

@@ -20,7 +20,8 @@ class ClientRoom {
   };
   using Count = std::function<std::size_t()>;
 
-  static std::size_t bytes_per_connection(bool tls);  // An idle one, with its first receive buffer.
+  static constexpr std::size_t kBytesPerTlsSession = 20 << 10;  // An idle one, as bench/memory measures it.
+  static std::size_t bytes_per_connection(bool tls);            // An idle one, with its first receive buffer.
 
   // `buffers` gives the bytes that all clients hold in the process.
   void draw_on(Budget& budget, bool tls, const Count& buffers, const Count& connections);

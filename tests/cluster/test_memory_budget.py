@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import select
 import socket
 import ssl
 import subprocess
@@ -46,14 +47,10 @@ def test_clients_whose_sockets_fill_the_memory_are_closed(make_cluster, in_conta
         assert server.metric("memory_budget_bytes") == TOTAL
 
 
-@pytest.mark.parametrize("through", ["node", "gateway"])
-@pytest.mark.parametrize(
-    "beginning", [b"\x17\x03", b"\x17\x03\x03\x40\x00" + b"x" * 16_379], ids=["header", "body"]
-)
-def test_unfinished_tls_records_count_for_their_clients(make_cluster, folder, through, beginning):
+def with_tls(make_cluster, folder, through, **settings):
     files, authority = make_certificates(folder), folder / "root.pem"
     env = {"QUORATE_TLS_CA_FILE": str(authority)}
-    cluster = make_cluster(1, 0, start=False, env=env, tls="all", tls_ca_file=authority, **files)
+    cluster = make_cluster(1, 0, start=False, env=env, tls="all", tls_ca_file=authority, **files, **settings)
     cluster.tls = ssl.create_default_context(cafile=authority)
     cluster.start()
     cluster.create(1, 0)
@@ -63,11 +60,45 @@ def test_unfinished_tls_records_count_for_their_clients(make_cluster, folder, th
         server = cluster.add_gateway(start=False, tls_ca_file=authority, **listening)
         server.tls = cluster.tls
         server.start()
+    return server
 
+
+def test_idle_tls_clients_count_towards_client_memory(make_cluster, folder):
+    node = with_tls(make_cluster, folder, "node", client_memory="4mb")
+    with contextlib.ExitStack() as stack:
+        bystander = stack.enter_context(node.connect())
+        clients = [stack.enter_context(node.connect()) for _ in range(90)]
+        replies = [stack.enter_context(node.connect()).call("EXISTS", "key") for _ in range(40)]
+        admitted = len(clients) + replies.count(0)
+        assert 90 < admitted and admitted * 20_000 < 2 << 20
+        assert replies[-1] == "ERR max number of clients reached"
+        # These would fit the whole setting, but not the half that the sessions leave.
+        for client in clients[:10]:
+            with contextlib.suppress(OSError):
+                client.socket.sendall(b"*1\r\n$300000\r\n" + b"x" * 240_000)
+        wait_until(lambda: "evicted_clients:0" not in bystander.call("INFO"), "a client to be closed")
+
+
+def test_a_gateway_tries_no_more_clients_than_its_memory_holds(make_cluster):
+    gateway = make_cluster(shards=1, replicas=0).add_gateway(memory=128, maxclients=2)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(gateway.connect()) for _ in range(300)]
+        clients[-1].call("PING")  # Whatever the answer, all have been accepted by then.
+        assert select.select([clients[50].socket], [], [], 0)[0]
+        assert clients[50].read() == "ERR max number of clients reached"
+
+
+@pytest.mark.parametrize("through", ["node", "gateway"])
+@pytest.mark.parametrize(
+    "beginning", [b"\x17\x03", b"\x17\x03\x03\x40\x00" + b"x" * 16_379], ids=["header", "body"]
+)
+def test_unfinished_tls_records_count_for_their_clients(make_cluster, folder, through, beginning):
+    server = with_tls(make_cluster, folder, through)
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(server.connect()) for _ in range(100)]
         assert all(client.call("PING") == "PONG" for client in clients)
         wait_until(lambda: part(server, "clients") < 100 * 8000, "idle clients to count for little")
+        assert part(server, "connections") >= 100 * 40_000
         for client in clients:
             socket.socket.sendall(client.socket, beginning)  # This bypasses the encryption.
         wait_until(lambda: part(server, "clients") >= 100 * 20_000, "the records to count", 20)

@@ -12,6 +12,7 @@
 #include "gateway/server/sockets.h"
 #include "gateway/server/succession.h"
 #include "memory/budget.h"
+#include "memory/client_room.h"
 #include "net/errands.h"
 #include "net/http_port.h"
 #include "net/io_scaler.h"
@@ -35,7 +36,12 @@ Settings within_descriptors(Settings settings) {
   const std::size_t descriptors = os::raise_descriptor_limit();
   settings.core.max_clients = std::min(settings.core.max_clients, descriptors / 2);
   settings.core.max_private_links = std::min(settings.core.max_clients, descriptors / 6);
-  settings.core.max_on_trial = std::clamp(descriptors / 32, settings.core.max_on_trial, kMostOnTrial);
+  // No part of the budget pays for those on trial, so they must fit in half of its reserve.
+  const std::size_t reserve =
+      memory::Budget::reserve_of(std::max(settings.budget, memory::Budget::kLeastTotal));
+  const std::size_t each = memory::ClientRoom::bytes_per_connection(settings.tls_for_clients.has_value());
+  settings.core.max_on_trial =
+      std::clamp(std::min(descriptors / 32, reserve / 2 / each), settings.core.max_on_trial, kMostOnTrial);
   settings.core.max_subscriber_links = descriptors / 6;
   return settings;
 }

@@ -30,7 +30,8 @@ Clients::Clients(commands::Executor& executor, const Settings& settings, Stats& 
     : executor_(executor), settings_(settings), stats_(stats), descriptors_(os::raise_descriptor_limit()) {}
 
 std::size_t Clients::limit() const {
-  return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMaxReservedDescriptors));
+  return std::min({settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMaxReservedDescriptors),
+                   settings_.tls_for_clients() ? most_tls_sessions() : SIZE_MAX});
 }
 
 std::size_t Clients::reserve_size() const { return std::min(kReservedConnections, descriptors_ / 16); }
@@ -157,7 +158,7 @@ std::size_t Clients::recount() {
 
 // It goes a tenth below the limit, so that the next pass over all clients is some way off.
 void Clients::shed(const Connection* spared) {
-  const std::size_t goal = settings_.client_memory / 10 * 9;
+  const std::size_t goal = memory_for_buffers() / 10 * 9;
   if (recount() <= goal) return;
   std::vector<Connection*> largest_first;
   for (const auto& [id, client] : open_) largest_first.push_back(client.get());

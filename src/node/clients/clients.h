@@ -48,7 +48,7 @@ class Clients {
   void count(Connection& client, std::size_t extra, const Connection* spared = nullptr) {
     const std::size_t bytes = memory_of(client) + extra;
     counted_bytes_ += bytes - std::exchange(client.counted_bytes, bytes);
-    if (counted_bytes_ > settings_.client_memory) shed(spared);
+    if (counted_bytes_ > memory_for_buffers()) shed(spared);
     keep_to_budget(spared);
   }
   void keep_to_budget(const Connection* spared = nullptr) {
@@ -67,6 +67,15 @@ class Clients {
   Instant tick(Instant now);
 
  private:
+  // TLS sessions may take half of client-memory, and buffers have what they leave.
+  std::size_t most_tls_sessions() const {
+    return settings_.client_memory / 2 / memory::ClientRoom::kBytesPerTlsSession;
+  }
+  std::size_t memory_for_buffers() const {
+    const std::size_t sessions =
+        settings_.tls_for_clients() ? std::min(open_.size(), most_tls_sessions()) : 0;
+    return settings_.client_memory - sessions * memory::ClientRoom::kBytesPerTlsSession;
+  }
   bool is_below_limit() const {
     return open_.size() - past_limit_.size() < std::min(limit(), room_.most_connections());
   }
