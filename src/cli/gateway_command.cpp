@@ -143,7 +143,8 @@ Action define_gateway(Arguments& arguments) {
                      "Demand a certificate of clients, signed by this authority");
   declare_access(arguments, options->access);
   arguments.footer(
-      "Clients log in as themselves. --user and --password-file serve only to read the cluster's map.");
+      "Clients log in as themselves. --user and --password-file are the gateway's own login, with which it "
+      "reads the cluster's map and names its clients in the history.");
   return [options, arguments] {
     options->memory_given = arguments.given("--memory");
     return run_gateway(*options);

@@ -84,8 +84,9 @@ struct Session {
   Epoch resumes_from;               // For its next SSUBSCRIBE, by GATEWAY RESUME.
   std::size_t largest_reply = SIZE_MAX;  // By GATEWAY LIMIT.
   std::shared_ptr<const User> user;
-  std::uint64_t password = 0;   // User::tag_of the one with which it logged in.
-  std::uint64_t challenge = 0;  // Of QUORATE PROVE, until it is answered.
+  std::shared_ptr<const User> gateway_user;  // The gateway's own, if its link has given that login.
+  std::uint64_t password = 0;                // User::tag_of the one with which it logged in.
+  std::uint64_t challenge = 0;               // Of QUORATE PROVE, until it is answered.
 
   // Each is null unless in use, so that an idle connection stays small.
   std::unique_ptr<Transaction> transaction;

@@ -4,7 +4,7 @@ import hashlib
 import json
 
 import pytest
-from harness import wait_until
+from harness import Error, wait_until
 
 SECRET = "hunter2-of-billing"
 
@@ -62,6 +62,63 @@ def test_deeds_and_slow_commands_name_their_sender(make_cluster, through_gateway
     assert user.startswith("changed the user billing")
     told = timeline_with(cluster, first)
     assert SECRET not in told and hashlib.sha256(SECRET.encode()).hexdigest() not in told
+
+
+APP = ("ACL", "SETUSER", "app", "on", ">a", "~*", "+@all", "-@dangerous", "+flushall")
+
+
+@pytest.mark.parametrize(
+    ("rules", "proof"),
+    [
+        ([], []),
+        (["+@admin", "+@connection", "+@dangerous", "+@slow"], []),
+        ([], ["AUTH", "app", "a"]),
+        ([], ["AUTH", "default", "wrong"]),
+        ([], ["AUTH", "nobody", "word"]),
+    ],
+)
+def test_no_user_can_forge_a_client_by_posing_as_a_gateway(make_cluster, rules, proof):
+    node = make_cluster(1, 0, env={"QUORATE_PASSWORD": "word"}, slowlog_log_slower_than=0).primary()
+    assert node.call(*APP, *rules) == "OK"
+    with node.connect() as link:
+        assert link.call("AUTH", "app", "a") == "OK"
+        assert not isinstance(link.call("GATEWAY", "HELLO", "g", *proof), Error)
+        assert link.call("GATEWAY", "FOR", "10.9.9.9:1 innocent", "FLUSHALL") == "OK"
+        address = "{}:{}".format(*link.socket.getsockname())
+    (flush,) = wait_until(lambda: texts(node, "flush"), "the record")
+    assert flush.endswith(f"(user app, at {address})")
+    slow = str(node.call("SLOWLOG", "GET", -1))
+    assert "innocent" not in slow and "wrong" not in slow
+    assert len(node.call("ACL", "LOG")) == bool(proof)
+
+
+def test_a_gateway_names_its_clients_while_its_own_user_has_the_right(make_cluster, folder):
+    cluster = make_cluster(1, 0, env={"QUORATE_PASSWORD": "word"})
+    node, password = cluster.primary(), folder / "password"
+    assert node.call(*APP) == "OK"
+    password.write_text("first\n")
+    cluster.run("user", cluster.address, "gateway", "on +gateway|for", "--add-password-file", password)
+    named, unnamed = cluster.add_gateway(user="gateway", password_file=password), cluster.add_gateway()
+
+    def is_named(gateway):
+        before = len(texts(node, "flush"))
+        with gateway.connect() as client:
+            sent = [("AUTH", "app", "a"), ("CLIENT", "SETNAME", "pod-7"), ("FLUSHALL",)]
+            assert client.pipeline(sent) == ["OK"] * 3
+        return "(user app, client pod-7" in wait_until(lambda: texts(node, "flush")[before:], "the record")[0]
+
+    assert is_named(named) and not is_named(unnamed)
+    (folder / "old").write_text("first\n")
+    (folder / "new").write_text("second\n")
+    cluster.run("user", cluster.address, "gateway", "--add-password-file", folder / "new")
+    (folder / "new").rename(password)
+    cluster.run("user", cluster.address, "gateway", "--remove-password-file", folder / "old")
+    assert is_named(named)
+    wait_until(
+        lambda: node.call("CLIENT", "KILL", "USER", "app") >= 0 and is_named(named), "the new password"
+    )
+    cluster.run("user", cluster.address, "gateway", "on -gateway|for")
+    assert not is_named(named)
 
 
 def test_the_tools_leave_records(make_cluster, folder):

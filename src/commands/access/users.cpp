@@ -228,6 +228,8 @@ std::optional<std::string> Users::apply(std::string_view name, Args rules) {
   }
   user.unrestricted = is_unrestricted(user);
   user.powerless = std::ranges::count(user.commands, true) == 0;
+  const Command* const right = table_.find_full_name(kNamesClients);
+  user.names_clients = user.enabled && right != nullptr && user.commands[right->id];
   *users_.emplace(name, std::make_shared<User>()).first->second = std::move(user);
   return std::nullopt;
 }
@@ -269,8 +271,10 @@ std::string_view Users::apply_command_rule(User& user, std::string_view rule) co
   const Command* named = table_.find_full_name(name);
   if (!all && category == nullptr && named == nullptr) return "Unknown command or category name in ACL";
   for (const Command& command : table_.all()) {
-    if (all || (category != nullptr ? category->contains(command)
-                                    : &command == named || container_name(command) == named->name)) {
+    if (category != nullptr && command.name == kNamesClients) {
+      if (rule[0] == '-') user.commands[command.id] = false;
+    } else if (all || (category != nullptr ? category->contains(command)
+                                           : &command == named || container_name(command) == named->name)) {
       user.commands[command.id] = rule[0] == '+';
     }
   }

@@ -14,6 +14,9 @@
 namespace quorate::commands {
 
 inline constexpr std::string_view kDefaultUser = "default";
+// The right of a gateway's own user. No category grants it, so that no rule for operators does by accident.
+// A rule that forbids any category takes it away.
+inline constexpr std::string_view kNamesClients = "gateway|for";
 inline constexpr std::string_view kNameComesFirst = "The user's name must come before a password";
 
 struct User {
@@ -42,8 +45,9 @@ struct User {
   std::string command_rules = "-@all";
   std::vector<KeyPattern> keys;
   std::vector<std::string> channels;
-  bool unrestricted = false;  // Follows from the rest, and spares the checks.
-  bool powerless = true;      // Likewise: it may run no command.
+  bool unrestricted = false;   // Follows from the rest, and spares the checks.
+  bool powerless = true;       // Likewise: it may run no command.
+  bool names_clients = false;  // Likewise: a node takes its word for who has sent a request.
   bool erased = false;
 };
 

@@ -42,8 +42,7 @@ Directory::Directory(Dialler& dialler, ShardMap& map, std::uint64_t seed)
     : dialler_(dialler),
       map_(map),
       random_(seed),
-      login_(std::make_shared<Login>(Login{dialler.options.user, dialler.options.password})),
-      own_password_(dialler.options.password) {}
+      login_(std::make_shared<Login>(Login{dialler.options.user, dialler.options.password})) {}
 
 Directory::~Directory() = default;
 
@@ -52,7 +51,7 @@ void Directory::offer(std::shared_ptr<Login> login) {
 }
 
 void Directory::use_password(std::string password) {
-  if (std::exchange(own_password_, password) != password)
+  if (std::exchange(dialler_.own_password, password) != password)
     untried_own_login_ = std::make_shared<Login>(Login{dialler_.options.user, std::move(password)});
 }
 

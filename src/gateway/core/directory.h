@@ -56,7 +56,6 @@ class Directory {
   Random random_;
   std::shared_ptr<Login> login_;
   std::shared_ptr<Login> spare_login_;
-  std::string own_password_;
   std::shared_ptr<Login> untried_own_login_;
   bool denied_ = false;
   std::map<Address, Node> nodes_;

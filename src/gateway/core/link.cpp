@@ -124,11 +124,15 @@ void Link::raise_level() {
 }
 
 void Link::say_hello() {
-  if (level_ != 0 && stale_reads_)
-    return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_), "STALEREADS"});
-  if (level_ != 0) return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_)});
-  watches_ ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
-           : send({"GATEWAY", "HELLO", dialler_.gateway_id});
+  const std::string level = std::to_string(level_);
+  std::vector<std::string_view> words{"GATEWAY", "HELLO", dialler_.gateway_id};
+  if (watches_) words.emplace_back("WATCH");
+  if (level_ != 0) words.insert(words.end(), {"LEVEL", level});
+  if (level_ != 0 && stale_reads_) words.emplace_back("STALEREADS");
+  if (level_ >= kFifthProtocolLevel && !dialler_.options.user.empty())
+    words.insert(words.end(), {"AUTH", dialler_.options.user, dialler_.own_password});
+  resp::Writer(output()).bulks(words);
+  flush();
 }
 
 bool Link::slow_to_greet(Instant now) const {

@@ -94,6 +94,7 @@ struct Dialler {
   const Options& options;
   Stats& stats;
   const std::string gateway_id;
+  std::string own_password = options.password;  // The latest in its file.
   // Of the first node that answered, or its successor. Nodes of any other cluster are turned down.
   ClusterSide cluster;
   // The highest that is in force there, and that this gateway knows. It is 0 until the first map.

@@ -12,7 +12,8 @@ namespace quorate::gateway {
 
 struct Options {
   std::vector<Address> seeds;
-  // Its own login, for reading the map. Without one it borrows a client's.
+  // Its own login, with which it reads the map and names its clients. Without one it borrows a client's for
+  // the map.
   std::string user;
   std::string password;
   std::uint64_t seed = 1;         // Of its id, so it must differ in each run.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "commands/access/users.h"
 #include "os/socket.h"
 
 namespace quorate::node {
@@ -12,7 +13,10 @@ Sender Sender::of(const Connection& client, const commands::Prepared& request) {
   constexpr std::size_t kLongestCaller = 256;
   Sender sender{std::string(client.user_name()), client.name,
                 os::Endpoint::peer_of(client.fd()).address().text()};
-  if (!client.gateway || request.caller == nullptr) return sender;
+  // Any user can open a link as a gateway does.
+  const bool believed =
+      client.user->names_clients || (client.gateway_user && client.gateway_user->names_clients);
+  if (!client.gateway || request.caller == nullptr || !believed) return sender;
   const std::string_view caller = request.caller->substr(0, kLongestCaller);
   const std::size_t space = caller.find(' ');
   sender.gateway = std::exchange(sender.address, caller.substr(0, space));

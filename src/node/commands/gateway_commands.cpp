@@ -1,7 +1,8 @@
-// GATEWAY HELLO, MAP and EPOCH. Every user who has logged in may run them, so a gateway needs no rights of
-// its own.
+// GATEWAY HELLO, MAP and EPOCH. Every user who has logged in may run them, since a gateway's links log in as
+// its clients. What a link says of other clients counts only with the right to GATEWAY FOR.
 #include <fmt/core.h>
 
+#include "commands/parts.h"
 #include "node/commands/families.h"
 #include "node/gateways.h"
 #include "node/relays.h"
@@ -24,19 +25,37 @@ std::string cluster_id(const Call& call) {
   return cluster ? fmt::format("{:016x}", cluster.value) : "";
 }
 
+// A login that fails leaves the link usable, so that a gateway with an old password still serves its clients.
+void take_own_login(Call& call, std::string_view name, std::string_view password) {
+  Executor::Parts& parts = call.executor.parts();
+  const std::shared_ptr<const User> user = parts.users.find(name);
+  const bool accepted = user && user->accepts(password);
+  call.session.gateway_user = accepted ? user : nullptr;
+  if (accepted && user->names_clients) return;
+  parts.denials.add(accepted ? Denial{"command", kNamesClients} : Denial{"auth", "GATEWAY HELLO"}, "toplevel",
+                    user ? name : "(unknown)", call.executor.host().describe(call.session), call.now_ms);
+}
+
 void hello(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
-  const bool watches = call.size() > 3 && call.is(3, "watch");
-  const std::size_t level_at = watches ? 4 : 3;
-  const bool stale_reads = call.size() == level_at + 3 && call.is(level_at + 2, "stalereads");
-  const bool has_level = (call.size() == level_at + 2 || stale_reads) && call.is(level_at, "level");
-  if (call.size() > level_at && !has_level) return call.fail(kSyntaxError);
-  const auto level = has_level ? call.integer_between(level_at + 1, 0, highest_protocol_level()) : 0;
+  std::size_t at = 3;
+  // Gives the place of the option's first argument, or 0.
+  const auto take = [&](std::string_view option, std::size_t arguments) -> std::size_t {
+    if (at + arguments >= call.size() || !call.is(at, option)) return 0;
+    return std::exchange(at, at + 1 + arguments) + 1;
+  };
+  const bool watches = take("watch", 0) != 0;
+  const std::size_t level_at = take("level", 1);
+  const bool stale_reads = level_at != 0 && take("stalereads", 0) != 0;
+  const std::size_t login_at = take("auth", 2);
+  if (at != call.size()) return call.fail(kSyntaxError);
+  const auto level = level_at != 0 ? call.integer_between(level_at, 0, highest_protocol_level()) : 0;
   if (!level) return;
-  if (has_level && *level < kLowestProtocolLevel)
+  if (level_at != 0 && *level < kLowestProtocolLevel)
     return call.fail("ERR This node talks only to gateways of release 0.3.1 or later; upgrade the gateway");
   if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
+  if (login_at != 0) take_own_login(call, call[login_at], call[login_at + 1]);
   call.session.gateway = true;
   call.session.stale_reads = stale_reads;
   call.session.gateway_level = static_cast<ProtocolLevel>(*level);
@@ -94,9 +113,10 @@ constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
     {"gateway|epoch", 2, kGatewayFlags, Group::kConnection, kNoKeys, epoch, "",
      "For gateways: gives the epoch of this node's shard, which is confirmed if it is tagged as a write."},
-    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello,
-     "id [WATCH] [LEVEL level [STALEREADS]]",
-     "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
+    {"gateway|hello", -3, kGatewayFlags | kSecret, Group::kConnection, kNoKeys, hello,
+     "id [WATCH] [LEVEL level [STALEREADS]] [AUTH user password]",
+     "For gateways: names the gateway, gives its own login, and with WATCH asks to hear when this node's "
+     "shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},
     {"gateway|relay", 3, kGatewayFlags, Group::kConnection, kNoKeys, begin_relay, "address",

@@ -32,7 +32,7 @@ void write_shard(resp::Writer& out, const Shard& shard) {
 void hello(Call& call) {
   call.session.gateway = true;
   if (call.size() == 4) call.session.name = "watcher";
-  if (call.size() == 5) call.session.gateway_level = static_cast<ProtocolLevel>(*call.integer(4));
+  if (call.size() >= 5) call.session.gateway_level = static_cast<ProtocolLevel>(*call.integer(4));
   call.reply.bulk("c1");
 }
 
