@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "commands/parts.h"
+#include "commands/scripts/library_slot.h"
 
 namespace quorate::commands {
 
@@ -17,12 +18,23 @@ void expect(Call& call) {
   expectation.large = take("large");
   expectation.only_repeat = take("repeat");
   expectation.tracks = take("track");
+  const bool wants_stamp = take("stamp");
   if (at + 1 < call.size() && call[at + 1].size() == sizeof expectation.writer && take("writer"))
     expectation.writer = load<std::uint64_t>(call[at++].data());
   if (at + 1 < call.size() && call[at + 1].size() == sizeof(Turn) && take("turn"))
     expectation.turn = load<Turn>(call[at++].data());
   if (at + 1 < call.size() && take("trail") && !(expectation.trail = decoded<messaging::Trail>(call[at++])))
     return call.fail(kSyntaxError);
+  for (; at + 3 < call.size() && take("script"); at += 3) {
+    expectation.offered[lower(call[at])] = {decoded<keyspace::FlushMark>(call[at + 1]),
+                                            std::string(call[at + 2])};
+  }
+  if (at + 1 < call.size() && take("flush")) {
+    const auto number = call.non_negative(at++);
+    if (!number) return;
+    // So that no flush leaves the next without a number.
+    expectation.flush_number = std::min<std::uint64_t>(*number, INT64_MAX / 2);
+  }
   const std::size_t left = call.size() - at;
   if (left >= 2 && call.is(at, "scripts")) {
     for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));
@@ -40,7 +52,7 @@ void expect(Call& call) {
     return call.fail(kSyntaxError);
   }
   call.session.expectation = std::make_unique<Expectation>(std::move(expectation));
-  call.reply.ok();
+  wants_stamp ? call.reply.bulk(encoded(stamp_for_scripts(call))) : call.reply.ok();
 }
 
 bool is_too_large(const Session& session, std::size_t reply_bytes) {

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include "base/ids.h"
+#include "base/protocol.h"
 #include "base/slots.h"
 #include "base/time.h"
 #include "commands/message.h"
@@ -24,6 +25,8 @@ class Host {
   virtual Instant clock() = 0;
   // How long this thread has run, which bounds scripts. Reading it may cost a system call.
   virtual Duration processor_time() { return clock().time_since_epoch(); }
+  // That is in force in the cluster.
+  virtual ProtocolLevel protocol_level() { return highest_protocol_level(); }
   // That this node leads. It is asked only while the gate is open.
   virtual ShardId shard() { return {}; }
   // The tenure that the latest recovery of that shard began, or zero, or nothing if it is not known yet.

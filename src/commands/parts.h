@@ -127,7 +127,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet, Allowance::
     bool declined = false;
     // Its reply is true whether or not an earlier attempt under ONCE has run.
     bool answers_repeat = false;
-    bool put_off = false;  // It was stopped for the size of its reply, and its gateway will send it again.
+    bool put_off =
+        false;  // It was stopped for its reply's size or a script, and its gateway will send it again.
     bool effects_meet_room = false;  // Their limit is Options::room_for_request.
     bool out_of_memory = false;      // Something in it was refused for that reason.
     // Once the data has grown to this, the limit of memory stops even a request that has written.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 #include "base/protocol.h"
 #include "base/slots.h"
 #include "commands/message.h"
+#include "keyspace/flush_mark.h"
 #include "resp/writer.h"
 
 namespace quorate::commands {
@@ -23,6 +25,12 @@ struct Tracking;
 struct Transaction;
 struct User;
 
+// A gateway's copy of a script that the shard may lack.
+struct OfferedScript {
+  std::optional<keyspace::FlushMark> mark;  // None if the gateway lacks the script too.
+  std::string body;
+};
+
 // What a gateway takes for granted about the shard that gets one of its tagged requests.
 struct Expectation {
   std::string tag;
@@ -30,9 +38,11 @@ struct Expectation {
   std::optional<Tenure> recovery;  // Its latest recovery.
   std::optional<std::uint64_t>
       replaced;                      // The last replacement of the data before the client's writes (B13).
-  std::vector<std::string> scripts;  // It has them.
-  std::vector<std::string> fences;   // Tags of writes that must not run after the request.
-  Turn turn;                         // Of the messages that it publishes.
+  std::vector<std::string> scripts;  // It has them. Only gateways of 0.3.1, or at level 4, name any.
+  std::map<std::string, OfferedScript, std::less<>> offered;  // By hash.
+  std::uint64_t flush_number = 0;                             // For its SCRIPT FLUSH (K2).
+  std::vector<std::string> fences;        // Tags of writes that must not run after the request.
+  Turn turn;                              // Of the messages that it publishes.
   std::optional<messaging::Trail> trail;  // Those follow it, and the answer extends it.
   // It is an EXEC that aborts unless the link has watches, which a refusal therefore need not end.
   bool watched = false;

@@ -13,7 +13,7 @@ Gateway::Gateway(Host& host, Options options, const commands::Table& table)
       directory_(dialler_, map_, random_()),
       logins_(dialler_, map_, directory_, table),
       forwarder_(dialler_, map_, directory_),
-      clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {
+      clients_({table, dialler_, map_, directory_, logins_, forwarder_, dialler_.scripts}) {
   dialler_.real_time = [&host] { return host.now(); };
 }
 

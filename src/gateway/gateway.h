@@ -50,7 +50,6 @@ class Gateway {
   Detours detours_{dialler_, map_, directory_};
   Logins logins_;
   Forwarder forwarder_;
-  ScriptCache scripts_;
   Clients clients_;
 };
 

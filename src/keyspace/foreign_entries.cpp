@@ -59,6 +59,8 @@ class Translation {
         if (is_of_a_function(item->key())) release(item->key());
       });
       data_.holds().mirroring(Holds(), slots_).describe(applied_);
+    } else if (key == kFlushesKey) {
+      describe_flushes(data_.store(), decoded<FlushMark>(value).value_or(FlushMark()), applied_);
     } else if (key == Holds::kKey) {
       data_.holds().mirroring(Holds(value), slots_).describe(applied_);
     } else if (key.starts_with(static_cast<char>(LibraryKey::kVariants))) {

@@ -59,6 +59,8 @@ class Import final : public replication::LibraryImport {
 
     keep_functions(moved, follows, entries);
 
+    merge_scripts(follows, entries);
+
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.
     source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
@@ -66,10 +68,6 @@ class Import final : public replication::LibraryImport {
       const auto kind = static_cast<LibraryKey>(item->key()[0]);
       if (kind == LibraryKey::kLibrary) libraries[item->key().substr(1)].push_back(item);
       if (kind == LibraryKey::kFunction) libraries[string_value(*item)].push_back(item);
-      if (kind == LibraryKey::kScript && lacks_script(*item)) {
-        record(*item, out);
-        out.close();
-      }
     });
     for (const auto& [name, items] : libraries) {
       const auto taken = [&](const Item* item) { return find(item->key()) != nullptr; };
@@ -94,6 +92,26 @@ class Import final : public replication::LibraryImport {
       if (follows && !own.empty() && own != theirs)
         variants.set(variants.where(std::mem_fn(&std::string::empty), moved), std::string(theirs));
       describe_variants(target_, item->key(), variants, entries);
+    });
+  }
+
+  // The shard with the lower number has yet to get a flush, which may end without it once the slots have
+  // moved. A standby's shards get their flushes by the feed of those slots.
+  void merge_scripts(bool follows, std::string& entries) const {
+    const auto for_each_script = [](const Store& store, auto visit) {
+      store.slot(kLibrarySlot).table.for_each([&](const Item* item) {
+        if (item->key().starts_with(static_cast<char>(LibraryKey::kScript)) && item->type() == Type::kString)
+          visit(*item);
+      });
+    };
+    const FlushMark own = flushes_in(target_), theirs = flushes_in(source_);
+    describe_flushes(target_, theirs, entries);
+    if (!follows && theirs.number < own.number) return;
+    const bool replaces = !follows && theirs.number > own.number;
+    if (replaces)
+      for_each_script(target_, [&](const Item& item) { describe_library_value(item.key(), "", entries); });
+    for_each_script(source_, [&](const Item& item) {
+      if (replaces || lacks_script(item)) describe_library_value(item.key(), string_value(item), entries);
     });
   }
 
@@ -131,6 +149,16 @@ std::optional<replication::Libraries> libraries_in(const Store& store, const Slo
   return lines;
 }
 
+FlushMark flushes_in(const Store& store) {
+  const std::string_view value = library_value(store, kFlushesKey);
+  return value.empty() ? FlushMark() : decoded<FlushMark>(value).value_or(FlushMark());
+}
+
+void describe_flushes(const Store& store, FlushMark mark, std::string& entries) {
+  const FlushMark own = flushes_in(store);
+  if (!own.covers(mark)) describe_library_value(kFlushesKey, encoded(own | mark), entries);
+}
+
 SlotSet arrivals_in(const Store& store) {
   const std::string_view value = library_value(store, kArrivalsKey);
   return value.empty() ? SlotSet() : decoded<SlotSet>(value).value_or(SlotSet::all());
@@ -138,7 +166,8 @@ SlotSet arrivals_in(const Store& store) {
 
 bool is_shards_own(std::string_view key) {
   return key == Holds::kKey || key == kPairingsKey || key == kCursorsKey || key == kClaimsKey ||
-         key == kArrivalsKey || key.starts_with(static_cast<char>(LibraryKey::kUsers)) ||
+         key == kArrivalsKey || key == kFlushesKey ||
+         key.starts_with(static_cast<char>(LibraryKey::kUsers)) ||
          key.starts_with(static_cast<char>(LibraryKey::kVariants));
 }
 

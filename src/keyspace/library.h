@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/slot_table.h"
+#include "keyspace/flush_mark.h"
 #include "keyspace/store.h"
 #include "replication/dataset.h"
 
@@ -16,6 +17,7 @@ enum class LibraryKey : char {
       'd',       // By name, and empty: a library that was deleted here, which no standby's move brings back.
   kUsers = 'o',  // By one of the last three keys: a standby's slots whose shards at the source have that key.
   kVariants = 'v',  // By the key of a library or a function: its Variants.
+  kFlushes = 'g',   // Alone: the shard's FlushMark.
   // 'r' alone is the list of holds.h, and 'p' and 'q' are the tables of pairing.h.
 };
 
@@ -26,6 +28,11 @@ inline constexpr std::string_view kClaimsKey = "c";
 // The slots that have moved here since the last restore began, and that a run may have claimed elsewhere.
 inline constexpr std::string_view kArrivalsKey = "a";
 SlotSet arrivals_in(const Store& store);
+
+inline constexpr std::string_view kFlushesKey = "g";
+FlushMark flushes_in(const Store& store);
+// Appends nothing if the store's mark covers that one. A shard's mark never falls.
+void describe_flushes(const Store& store, FlushMark mark, std::string& entries);
 
 // How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
 inline constexpr char kLoadedScript = 'L';
@@ -52,7 +59,8 @@ void describe_variants(const Store& store, std::string_view key, const Variants&
 std::optional<replication::Libraries> libraries_in(const Store& store, const SlotSet& slots);
 
 // The target gets the scripts that it lacks, each library that shares no name with what it has, and
-// the pairings, cursors, variants and holds of migrations of the slots that move.
+// the pairings, cursors, variants and holds of migrations of the slots that move. If only one of the two
+// shards has had some gateway's flush, the scripts of the other are dropped (K2).
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target);
 
 }  // namespace quorate::keyspace

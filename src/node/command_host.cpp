@@ -72,6 +72,8 @@ std::string_view CommandHost::stand_in_error(const commands::Session& session) {
   return there ? parts_.stand_in.error() : "";
 }
 
+ProtocolLevel CommandHost::protocol_level() { return parts_.service.router.routing().level; }
+
 bool CommandHost::may_miss_a_shard(const commands::Session& session) {
   return parts_.dispatcher.checks().lost_slots().may_miss_a_shard(static_cast<const Connection&>(session));
 }

@@ -34,6 +34,7 @@ class CommandHost final : public FamilyHost {
   Duration processor_time() override;
   bool is_open(std::optional<Slot> slot, bool write) override;
   bool is_source_of(Slot slot) override;
+  ProtocolLevel protocol_level() override;
   ShardId shard() override;
   std::optional<Tenure> latest_recovery() override;
   bool forwards_writes() override;

@@ -58,6 +58,5 @@ std::optional<Reason> take_code(std::string_view& reply);
 
 inline bool worth_retrying(std::string_view error) { return worth_retrying(reason_of(error)); }
 inline bool access_denied(std::string_view error) { return access_denied(reason_of(error)); }
-inline bool eval_denied(std::string_view error) { return eval_denied(reason_of(error)); }
 
 }  // namespace quorate::resp

@@ -96,6 +96,7 @@ enum class Reason : std::uint8_t {
   kOldMap,
   kInputEnded,
   kWatchFailed,  // A client gets a null for it, unless its transaction is in doubt.
+  kNeedScript,   // The shard lacks a script that the gateway may have (K2).
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -274,6 +275,7 @@ inline constexpr RefusalRow kRefusals[] = {
      "ERR This connection has closed its sending side, so its blocking pop took nothing, and nothing behind "
      "the pop runs. Keep the connection open, or use a pop that does not block"},
     {kWatchFailed, kRequest, Ran::kNo, Remedy::kNone, "EXECABORT A watched key may have changed"},
+    {kNeedScript, kRequest, Ran::kNo, Remedy::kGateway, "NEEDSCRIPT {}"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {
@@ -308,9 +310,6 @@ constexpr bool invites_repeat(Reason reason) {
          remedy_for(reason) == Remedy::kScript;
 }
 constexpr bool access_denied(Reason reason) { return remedy_for(reason) == Remedy::kLogin; }
-constexpr bool eval_denied(Reason reason) {
-  return reason == Reason::kEvalDenied || reason == Reason::kEvalRoDenied;
-}
 
 // A reason, and the error that a client gets for it.
 struct Refusal {

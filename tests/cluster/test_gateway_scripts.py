@@ -2,7 +2,6 @@
 
 import hashlib
 import itertools
-import re
 import subprocess
 import threading
 import time
@@ -74,7 +73,7 @@ def test_a_user_who_loses_eval_is_never_told_that_its_evalsha_is_forbidden(make_
         assert client.call("AUTH", "trips", "t") == "OK" and client.call("EVAL", ADD, 1, cluster.key(0)) == 1
         assert cluster.primary(1).call("SCRIPT", "LOAD", ADD) == SHA
         for node in cluster.nodes:
-            assert node.call("ACL", "SETUSER", "trips", "-eval") == "OK"
+            assert node.call("ACL", "SETUSER", "trips", "-eval", "-eval_ro", "-script") == "OK"
         assert client.call("EVALSHA", SHA, 1, cluster.key(1)) == 1
         assert client.call("EVALSHA", SHA, 1, cluster.key(2)).code == "NOSCRIPT"
 
@@ -374,13 +373,16 @@ def test_a_script_is_loaded_beside_a_shard_that_has_no_room_for_it(make_cluster)
         assert [client.call("EVALSHA", sha, 1, key) for key in (other, full) * 3] == [7] * 6
 
 
-def test_a_shard_is_asked_about_a_script_only_until_it_has_it(make_cluster):
-    cluster = make_cluster(shards=2, replicas=0)
+def test_a_pipeline_of_calls_brings_its_script_once_and_asks_nothing(make_cluster):
+    cluster, body = make_cluster(shards=2, replicas=0), ADD + " --" + "x" * 100_000
+    keys = [key_in([[slot, slot]]) for slot in range(9000, 9020)] * 5
     with cluster.add_gateway().connect() as client:
-        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
-        assert client.pipeline([("EVALSHA", SHA, 1, cluster.key(1))] * 100) == list(range(1, 101))
-    asked = cluster.primary(1).info("commandstats")["cmdstat_gateway|stored"]
-    assert int(asked.split(",")[0].removeprefix("calls=")) < 10
+        assert client.call("EVAL", body, 1, cluster.key(0)) == 1
+        cluster.primary(0).pause()
+        replies = client.pipeline(("EVALSHA", sha_of(body), 1, key) for key in keys)
+        assert replies == [count for count in range(1, 6) for _ in range(20)]
+    cluster.primary(0).resume()
+    assert int(cluster.primary(1).info()["total_net_input_bytes"]) < 5 * len(body)
 
 
 def test_a_script_in_use_outlasts_a_flood_of_others(make_cluster):
@@ -490,37 +492,35 @@ def test_a_shard_that_a_flush_has_yet_to_reach_does_not_vouch_for_a_script(netwo
         log_in_apart(cluster, operator)
         assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
         marker = early.call("SCRIPT", "LOAD", "return 7")
-        links = re.findall(r" addr=\S+:(\d+) .* user=operator\b", late.call("CLIENT", "LIST"))
-        assert links
-        drop_packets(*(f"tcp sport {port}" for port in links))
+        drop_packets(f"tcp dport {late.port} @ih,0,16 0x{b'*7'.hex()}")  # The expectation of the second pass.
         operator.send(("SCRIPT", "FLUSH"))
         wait_until(lambda: early.call("SCRIPT", "EXISTS", marker) == [0], "the flush at one shard")
-        client.send(by_hash)
-        time.sleep(0.2)
+        assert late.call("SCRIPT", "EXISTS", SHA) == [1] and client.call(*by_hash).code == "NOSCRIPT"
         subprocess.run(["nft", "flush", "ruleset"], check=True)
-        assert operator.read() == "OK"
-        assert ["NOSCRIPT" in str(reply) for reply in (client.read(), client.call(*by_hash))] == [True] * 2
+        assert operator.read() == "OK" and client.call(*by_hash).code == "NOSCRIPT"
 
 
 @pytest.mark.parametrize("queued", [False, True])
-def test_a_flush_does_not_overtake_a_call_that_carries_its_script(network, make_cluster, queued):
-    cluster = make_cluster(shards=2, replicas=0)
-    gateway, by_hash = cluster.add_gateway(hold_time=3, doubt_time=60), ("EVALSHA", SHA, 1, cluster.key(1))
-    with gateway.connect(60) as client, gateway.connect(60) as operator:
+@pytest.mark.parametrize("flusher", ["the same gateway", "another gateway", "a cluster client"])
+def test_a_call_that_carries_its_script_does_not_undo_a_flush(network, make_cluster, queued, flusher):
+    cluster, body = make_cluster(shards=2, replicas=0), ADD + " --" + "x" * 1500
+    gateway, by_hash = cluster.add_gateway(doubt_time=60), ("EVALSHA", sha_of(body), 1, cluster.key(1))
+    other = gateway if flusher == "the same gateway" else cluster.add_gateway()
+    with gateway.connect(60) as client, other.connect(60) as operator:
         log_in_apart(cluster, operator)
-        assert client.call("EVAL", ADD, 1, cluster.key(0)) == 1
-        large, held = "x" * 1500, f"tcp dport {cluster.primary(1).port} ip length > 1000"
+        assert client.call("EVAL", body, 1, cluster.key(0)) == 1
+        held = f"tcp dport {cluster.primary(1).port} ip length > 1000"
         drop_packets(held)
         sent = count_packets(held)
         if queued:
-            assert client.pipeline([("MULTI",), (*by_hash, large)]) == ["OK", "QUEUED"]
-        client.send(("EXEC",) if queued else (*by_hash, large))
-        wait_until(sent, "the call to leave")
-        assert str(operator.call("SCRIPT", "FLUSH")).startswith("TRYAGAIN An earlier call")
-        assert cluster.primary(0).call("SCRIPT", "EXISTS", SHA) == [1]
+            assert client.pipeline([("MULTI",), by_hash]) == ["OK", "QUEUED"]
+        client.send(("EXEC",) if queued else by_hash)
+        wait_until(sent, "the script to leave")
+        for server in cluster.nodes if flusher == "a cluster client" else [operator]:
+            assert server.call("SCRIPT", "FLUSH") == "OK"
         subprocess.run(["nft", "flush", "ruleset"], check=True)
-        assert client.read() == ([1] if queued else 1)
-        assert operator.call("SCRIPT", "FLUSH") == "OK" and client.call(*by_hash).code == "NOSCRIPT"
+        assert "NOSCRIPT" in client.read() and client.call(*by_hash).code == "NOSCRIPT"
+        assert client.call("GET", cluster.key(1)) is None
 
 
 def test_a_flush_that_fails_only_delays_a_call(make_cluster):

@@ -10,7 +10,7 @@
 
 **Cost.** A call that needs the body waits for a flush, for up to `--hold-time`. A flush waits as long for such calls, and then gets `TRYAGAIN`. A transaction that has queued such a body gets `EXECABORT` once a flush begins, even if the flush fails or the script is loaded again. A flush by a user who lacks the right has none of these effects, except below level 4, where the gateway does not know the rights.
 
-**What stays open.** A gateway does not hear of a flush through another gateway. A busy script outlived 3 of 200 such flushes, and 108 of 108 on 0.3.0 (`gateway_undoes_a_script_flush_through_another_gateway`). These fixes were weighed by reading only.
+**What stayed open,** until [flushes had marks](../../decisions/script-flushes.md). A gateway does not hear of a flush through another gateway. A busy script outlived 3 of 200 such flushes, and 108 of 108 on 0.3.0 (`gateway_undoes_a_script_flush_through_another_gateway`). These fixes were weighed by reading only.
 
 | Option | Verdict |
 | --- | --- |

@@ -37,9 +37,6 @@ class Engine {
   std::size_t used_bytes() const { return sandbox_.used_bytes(); }
   std::size_t reply_bytes() const { return context_.reply.size(); }  // Of a command that a script calls.
 
-  // The hashes of scripts that have run while the shard had no room to store them, with the tenure of each.
-  std::map<std::string, Tenure, std::less<>> unstored_scripts;
-
  private:
   static constexpr std::size_t kMaxCompiled = 8192;
 

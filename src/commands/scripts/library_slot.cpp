@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "commands/parts.h"
 #include "keyspace/strings.h"
 
 namespace quorate::commands {
@@ -66,6 +67,10 @@ std::vector<std::string> LibrarySlot::names(Kind kind) const {
 
 void LibrarySlot::clear(Kind kind) {
   for (const std::string& name : names(kind)) erase(kind, name);
+}
+
+keyspace::ScriptStamp stamp_for_scripts(const Call& call) {
+  return {keyspace::flushes_in(call.db.store()), static_cast<std::uint64_t>(call.executor.parts().now_us)};
 }
 
 std::optional<std::size_t> read_key_count(const Call& call) {

@@ -32,6 +32,8 @@ class LibrarySlot {
   keyspace::Keyspace& db_;
 };
 
+keyspace::ScriptStamp stamp_for_scripts(const Call& call);
+
 // For EVAL, FCALL and their like: reads argument 2, or replies with the error.
 std::optional<std::size_t> read_key_count(const Call& call);
 // For SCRIPT FLUSH and FUNCTION FLUSH: whether the rest is nothing, SYNC or ASYNC.

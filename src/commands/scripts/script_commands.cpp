@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include "base/testing.h"
 #include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/keys/digest.h"
@@ -92,24 +93,64 @@ bool run_script(Call& call, std::string_view sha, std::string_view body) {
 
 void eval(Call& call) {
   const std::string sha = sha1_hex(call[1]);
-  if (!run_script(call, sha, call[1]) || store(call, sha, kEvaluatedScript, call[1])) return;
-  auto& unstored = lua::Engine::of(call).unstored_scripts;
-  if (unstored.size() >= kScriptsBeforeEviction) unstored.erase(unstored.begin());
-  unstored[sha] = call.executor.parts().tenure;
+  if (run_script(call, sha, call[1])) store(call, sha, kEvaluatedScript, call[1]);
 }
 
-// A flush ends the engine, but one in another tenure may have run at another node.
-bool has_run_unstored(const Call& call, std::string_view sha) {
-  const Executor::Parts& parts = call.executor.parts();
-  if (!parts.lua) return false;
-  const auto found = parts.lua->unstored_scripts.find(sha);
-  return found != parts.lua->unstored_scripts.end() && found->second == parts.tenure;
+const Expectation* expectation_of(const Call& call) {
+  const Expectation* const expected = call.session.expectation.get();
+  return expected != nullptr && expected->in_force ? expected : nullptr;
+}
+
+const OfferedScript* find_offer(const Call& call, std::string_view sha) {
+  const Expectation* const expected = expectation_of(call);
+  if (expected == nullptr) return nullptr;
+  const auto offer = expected->offered.find(sha);
+  return offer != expected->offered.end() ? &offer->second : nullptr;
+}
+
+// K2. The user must be one who could have stored the script here, since any user can speak as a gateway.
+bool would_take(const Call& call, const OfferedScript* offer) {
+  const auto may_send = [&](std::string_view name) {
+    return call.session.user->commands[call.executor.parts().table.find_full_name(name)->id];
+  };
+  return offer != nullptr && offer->mark &&
+         (offer->mark->covers(keyspace::flushes_in(call.db.store())) || QUORATE_BROKEN("K2_mark")) &&
+         std::ranges::any_of(std::array{"eval", "eval_ro", "script|load"}, may_send);
+}
+
+bool compiles(Call& call, std::string_view sha, std::string_view body) {
+  const std::size_t start = call.reply.mark();
+  const bool compiled = lua::Engine::of(call).compile_script(call, sha, body) != nullptr;
+  call.reply.rewind(start);
+  return compiled;
+}
+
+bool is_hexadecimal(std::string_view sha) {
+  return !sha.empty() && std::ranges::all_of(sha, absl::ascii_isxdigit);
+}
+
+void run_missing_script(Call& call, std::string_view sha) {
+  Executor::Parts& parts = call.executor.parts();
+  const OfferedScript* const offer = find_offer(call, sha);
+  if (would_take(call, offer) && sha1_hex(offer->body) == sha && compiles(call, sha, offer->body)) {
+    parts.scripts_in_use.note(sha);
+    if (run_script(call, sha, offer->body)) store(call, sha, kEvaluatedScript, offer->body);
+    return;
+  }
+  if (offer == nullptr && call.session.gateway_level >= kFifthProtocolLevel && is_hexadecimal(sha)) {
+    parts.stop({resp::Reason::kNeedScript, {sha}});
+    parts.current.put_off = true;
+  } else if (call.session.gateway && call.session.in_multi) {
+    // The gateway's client has no way to tell which shards lack the script.
+    parts.stop(resp::Reason::kNoScript);
+  }
+  call.fail(kNoSuchScript);
 }
 
 void evalsha(Call& call) {
   const Sha sha(call[1]);
   const auto body = stored_body(call, sha.view());
-  if (!body) return call.fail(kNoSuchScript);
+  if (!body) return run_missing_script(call, sha.view());
   call.executor.parts().scripts_in_use.note(sha.view());
   run_script(call, sha.view(), *body);
 }
@@ -125,20 +166,49 @@ void load_script(Call& call) {
   call.reply.bulk(sha);
 }
 
+void note_flush(Call& call) {
+  const Expectation* const expected = expectation_of(call);
+  const std::uint64_t number = expected != nullptr ? expected->flush_number : 0;
+  const keyspace::ScriptStamp stamp = stamp_for_scripts(call);
+  const keyspace::FlushMark flush{number, number == 0 ? stamp.for_script().time + 1 : 0};
+  if (number != 0 || call.executor.host().protocol_level() >= kFifthProtocolLevel)
+    LibrarySlot(call.db).set(LibrarySlot::Kind::kFlushes, "", encoded(stamp.flushes | flush));
+}
+
+// The answer must be the primary's, and confirmed.
+void refine_next_flush(Executor& /*executor*/, const Session& /*session*/, Args /*args*/, Need& need) {
+  need.access = Access::kRead;
+}
+
+// The clock keeps a number from being used again after a recovery, or by the other cluster of a pair.
+void next_flush(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const keyspace::ScriptStamp stamp = stamp_for_scripts(call);
+  call.reply.integer(static_cast<std::int64_t>(std::max(stamp.flushes.number + 1, stamp.time)));
+}
+
 void flush_scripts(Call& call) {
   if (!has_flush_options(call)) return call.fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
-  if (leads(call)) LibrarySlot(call.db).clear(kScript);
+  if (leads(call)) {
+    LibrarySlot(call.db).clear(kScript);
+    note_flush(call);
+  }
   call.executor.parts().lua.reset();
   call.reply.ok();
 }
 
 void exists(Call& call) {
   call.reply.array(call.size() - 2);
-  for (const std::string_view sha : call.args.subspan(2))
-    call.reply.integer(stored_body(call, Sha(sha).view()) ? 1 : 0);
+  for (const std::string_view given : call.args.subspan(2)) {
+    const Sha sha(given);
+    call.reply.integer(stored_body(call, sha.view())                    ? 1
+                       : would_take(call, find_offer(call, sha.view())) ? 2
+                                                                        : 0);
+  }
 }
 
-// Whoever may call a script by its hash can learn this anyway, so it needs no right to SCRIPT EXISTS.
+// Only gateways of 0.3.1 ask this. Whoever may call a script by its hash can learn the answer anyway, so it
+// needs no right to SCRIPT EXISTS.
 void stored(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   if (!is_word(call[3], "evalsha") && !is_word(call[3], "evalsha_ro"))
@@ -159,7 +229,7 @@ void stored(Call& call) {
   const bool is_stored = stored_body(call, sha.view()).has_value();
   if (is_stored) call.executor.parts().scripts_in_use.note(sha.view());
   call.reply.array(2);
-  call.reply.integer(is_stored || has_run_unstored(call, sha.view()) ? 1 : 0);
+  call.reply.integer(is_stored ? 1 : 0);
   call.reply.integer(is_stored && all_open ? 1 : 0);
 }
 
@@ -185,9 +255,14 @@ constexpr Command kScriptCommands[] = {
      "Stores a script on every copy of this shard, and returns its SHA-1."},
     {"script|flush", -2, kWrite | kManages | kForEveryShard, kScriptGroup, kNoKeys, flush_scripts,
      "[ASYNC | SYNC]", "Removes this shard's scripts."},
+    {"gateway|nextflush", 2, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, next_flush, "",
+     "For gateways: gives a number for a flush of scripts, which is above those of this shard's earlier "
+     "ones.",
+     refine_next_flush},
     {"gateway|stored", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, stored,
      "sha1 command ranges",
-     "For gateways: says whether the script is stored, and whether this node serves all those slots. It "
+     "For gateways of 0.3.1: says whether the script is stored, and whether this node serves all those "
+     "slots. It "
      "needs only the right to that command."},
     {"script|exists", -3, kRead | kManages, kScriptGroup, kNoKeys, exists, "sha1 [sha1 ...]",
      "Says which scripts are stored."},

@@ -1,5 +1,5 @@
 // The scripts that clients have lately called by their hashes at this node, which eviction passes over. Those
-// clients no longer send the body, and neither does a gateway that has been told that the shard has it.
+// clients no longer send the body.
 #pragma once
 
 #include <utility>

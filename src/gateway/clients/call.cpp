@@ -68,6 +68,7 @@ bool Call::is_brief(const Command& request) const {
 }
 
 void Call::submit(Command& request) const {
+  request.asks_stamp = !request.scripts.empty() && parts.dialler.level >= kFifthProtocolLevel;
   request.tracked &= !request.blocks() && !request.hasty;
   if (request.hasty) return parts.forwarder.submit(client, request);
   if (unless_repeat) [[unlikely]]

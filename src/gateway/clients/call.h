@@ -3,8 +3,8 @@
 
 #include "commands/table.h"
 #include "gateway/clients/client.h"
-#include "gateway/clients/script_cache.h"
 #include "gateway/core/logins.h"
+#include "gateway/core/script_cache.h"
 #include "gateway/forwarding/forwarder.h"
 
 namespace quorate::gateway {
@@ -160,8 +160,14 @@ enum class Cover : std::uint8_t {
   // moment to be with shards that have run it (N12).
   kShardsAndHeirs,
 };
-// Sends the call to every shard. `combine` runs inside a later run of the same handler.
-void send_to_shards(Call& call, Combine combine, Cover cover = Cover::kShards);
+// Changes each request of a command for every shard, before it is sent.
+using Prepare = std::function<void(Command& request)>;
+// Sends the call to every shard. It puts the call off, and returns true in the run of the same handler in
+// which the client's `fan_out` has all the replies.
+bool ask_shards(Call& call, Cover cover, const Prepare& prepare);
+// The same, and `combine` then makes the call's reply.
+void send_to_shards(Call& call, const Combine& combine, Cover cover = Cover::kShards,
+                    const Prepare& prepare = {});
 // The first error among a command's parts. If the command writes and another part may have run, it is
 // INDOUBT.
 bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply);

@@ -12,8 +12,8 @@
 #include "base/prefetch.h"
 #include "commands/tracking.h"
 #include "gateway/clients/reply_queue.h"
-#include "gateway/clients/script_text.h"
 #include "gateway/clients/subscriber.h"
+#include "gateway/core/script_cache.h"
 #include "gateway/forwarding/origin.h"
 #include "overload/input_claim.h"
 #include "resp/request_parser.h"
@@ -65,11 +65,10 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool has_once = false;  // One was sent in it, even if that was refused.
     bool rejected = false;
     bool cross_slot = false;
-    std::optional<std::string> denial;    // Of its MULTI.
-    std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
-    std::set<std::string> evaluated;      // The hashes of those that go with their bodies.
-    // ScriptCache::mark() when it first queued an EVALSHA as an EVAL on a shard's word.
-    std::optional<std::uint64_t> copied_at;
+    std::optional<std::string> denial;  // Of its MULTI.
+    std::vector<GivenScript> given;
+    std::map<std::string, bool>
+        scripts;  // Below level 5, by hash: whether the shard must have it beforehand.
   };
   struct Watches {
     Slot slot;
@@ -102,22 +101,12 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     std::vector<ShardIndex> shards;            // Beside `parts`.
     bool confirmed = false;                    // The second pass of Cover::kShardsAndHeirs is over.
     std::uint64_t outdated_map = 0;            // The version of the map that this pass has found to be old.
-    std::shared_ptr<const void> script_flush;  // See ScriptCache::Token.
-    Instant began_at;                          // Of that flush.
+    std::optional<std::int64_t> flush_number;  // In the second pass of a SCRIPT FLUSH.
   };
   // A WAIT or WAITAOF.
   struct Confirming {
     Instant deadline;
     std::optional<std::vector<std::string>> parts;  // Of the latest round of questions.
-  };
-  // What the shards have said about the script of the request at this position.
-  struct ScriptCheck {
-    std::uint64_t position = UINT64_MAX;
-    std::uint64_t mark = 0;  // ScriptCache::mark() before the first question.
-    std::vector<ShardIndex> asked;
-    bool exists = false;
-    bool met_silence = false;
-    bool body_asked = false;
   };
   // The questions about its user's rights for the request at this position.
   struct RightsCheck {
@@ -231,7 +220,6 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<FanOut> fan_out;
   std::unique_ptr<Confirming> confirming;
   std::unique_ptr<Transaction> transaction;
-  ScriptCheck script_check;
   RightsCheck rights_check;
   std::unique_ptr<Watches> watches;
   std::unique_ptr<Subscriber> subscriber;

@@ -39,12 +39,10 @@ bool needs_confirming(const FanOut& fan_out, Cover cover) {
 }
 
 // The map may lack a shard that was made from one which had yet to run the command. So each shard of the map
-// confirms, in a write, that it still has the epoch in which it had its slots when this pass began. Below the
-// third protocol level it can confirm only the slots.
+// confirms, in a write, that it still has the epoch in which it had its slots when this pass began.
 void confirm_owners(Call& call, FanOut& fan_out) {
   const ShardMap& map = call.parts.map;
-  const std::array<std::string_view, 2> question{
-      "GATEWAY", call.parts.dialler.level >= kThirdProtocolLevel ? "EPOCH" : "CANCEL"};
+  const std::array<std::string_view, 2> question{"GATEWAY", "EPOCH"};
   std::vector<Command*> requests;
   std::vector<std::int64_t> epochs;
   for (const ShardIndex shard : map.active()) {
@@ -63,7 +61,7 @@ void confirm_owners(Call& call, FanOut& fan_out) {
       if (epoch != epochs[i] || parts[i] == kShardLostSlots) {
         QUORATE_PROBE("a gateway finds that a shard has changed since its first pass");
         fan_out.confirmed = false;
-      } else if (parts[i].starts_with('-') && resp::reason_of(parts[i]) != resp::Reason::kCancelled) {
+      } else if (parts[i].starts_with('-')) {
         fan_out.parts.push_back(parts[i]);
       }
     }
@@ -73,7 +71,7 @@ void confirm_owners(Call& call, FanOut& fan_out) {
 }  // namespace
 
 // The call is put off while its parts are under way, so that it can send more.
-void send_to_shards(Call& call, Combine combine, Cover cover) {
+bool ask_shards(Call& call, Cover cover, const Prepare& prepare) {
   Client& client = call.client;
   const ShardMap& map = call.parts.map;
   if (!client.fan_out) client.fan_out = std::make_unique<FanOut>();
@@ -83,11 +81,10 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
   std::vector<Target> targets = next_targets(map, fan_out, cover);
   if (targets.empty()) {
     const bool covered = fan_out.left.empty() && fan_out.outdated_map != map.version();
-    if (!call.await_map(covered)) return;
-    if (confirms && covered) return confirm_owners(call, fan_out);
+    if (!call.await_map(covered)) return false;
+    if (confirms && covered) return confirm_owners(call, fan_out), false;
     if (!covered) fan_out.parts.push_back(fmt::format("-{}\r\n", kNoOwner));
-    client.join(client.replies.reserve(), std::move(fan_out.parts), combine);
-    return client.fan_out.reset();
+    return true;
   }
 
   std::vector<Command*> requests;
@@ -98,6 +95,7 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
     if (!call.command.has(commands::kRead | commands::kWrite) || QUORATE_BROKEN("N9_expect")) continue;
     request.expectation = {"SLOTS", target.slots.text()};
     if (request.kind == Command::Kind::kRead) request.kind = Command::Kind::kScriptedRead;
+    if (prepare) prepare(request);
   }
   call.ask_first(requests, [&client, &fan_out, &map, cover,
                             targets = std::move(targets)](std::span<const std::string> parts) {
@@ -114,6 +112,14 @@ void send_to_shards(Call& call, Combine combine, Cover cover) {
       fan_out.shards.push_back(targets[i].shard);
     }
   });
+  return false;
+}
+
+void send_to_shards(Call& call, const Combine& combine, Cover cover, const Prepare& prepare) {
+  if (!ask_shards(call, cover, prepare)) return;
+  Client& client = call.client;
+  client.join(client.replies.reserve(), std::move(client.fan_out->parts), combine);
+  client.fan_out.reset();
 }
 
 }  // namespace quorate::gateway

@@ -39,8 +39,8 @@ void Handover::brief() {
 
 // An application's connections may be with both gateways at once.
 void Handover::share_scripts() {
-  parts_.scripts.visit_since(shared_edition_, [&](const std::string& user, const std::string& body) {
-    send(handover::Script{user, body});
+  parts_.scripts.visit_since(shared_edition_, [&](const Script& script) {
+    send(handover::Script{script.user, script.body, *script.mark});
   });
 }
 
@@ -50,8 +50,8 @@ void Handover::take(std::string_view message, SocketUser* client) {
   const Instant now = parts_.dialler.host.now();
   const Overloaded act{
       [&](const handover::Script& script) {
-        if (ScriptCache::Use* const use = parts_.scripts.add(script.user, script.body))
-          parts_.scripts.note_sent(*use);
+        if (const std::shared_ptr<Script> kept = parts_.scripts.add(script.user, script.body))
+          parts_.scripts.note_given(*kept, {script.mark});
       },
       [&](const handover::Briefed& briefed) {
         clients_.skip_ids_through(briefed.last_client_id);

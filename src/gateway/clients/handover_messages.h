@@ -8,15 +8,18 @@
 #include "commands/tracking.h"
 #include "gateway/forwarding/client_order.h"
 #include "gateway/forwarding/written_shards.h"
+#include "keyspace/flush_mark.h"
 #include "resp/writer.h"
 
 namespace quorate::gateway::handover {
 
-// A user's EVALSHA may rely on it at any shard.
+// An EVALSHA may rely on it at any shard.
 struct Script {
   std::string user;
   std::string body;
-  QUORATE_FIELDS(user, body)
+  keyspace::FlushMark
+      mark;  // A gateway of 0.3.1 gives none, so any flush since level 5 has ended the script.
+  QUORATE_FIELDS(user, body, mark)
 };
 
 // The new gateway has all the scripts so far, and may serve.

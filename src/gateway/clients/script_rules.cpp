@@ -1,7 +1,6 @@
 // Scripts and functions. Each shard has its own, so what manages them goes to every shard.
 #include <algorithm>
 
-#include "base/testing.h"
 #include "commands/keys/digest.h"
 #include "gateway/clients/call.h"
 #include "resp/errors.h"
@@ -12,93 +11,20 @@ namespace {
 using PartReplies = std::span<const std::string>;
 
 constexpr std::size_t kShaSize = 40;
-constexpr Duration kLongestScriptCheck = 2s;
+
+bool numbers_flushes(const Call& call) { return call.parts.dialler.level >= kFifthProtocolLevel; }
 
 // The script that a call runs, also from inside ONCE.
 struct ScriptCall {
   bool by_hash = false;
-  std::string_view given;                 // Its hash or its body, or empty if the call runs no script.
-  ScriptCache::Use* use = nullptr;        // If the gateway knows it.
-  std::vector<std::string_view> as_eval;  // The call's arguments, if its shard may lack the script.
+  std::string_view given;         // Its hash or its body, or empty if the call runs no script.
+  std::shared_ptr<Script> known;  // If the gateway keeps it.
 };
 
-// The call's own shard comes first, then one that has had the script, and then all that are left.
-std::vector<ShardIndex> next_to_ask(const Call& call, const ScriptCache::Use& use) {
-  const ShardMap& map = call.parts.map;
-  const std::vector<ShardIndex>& asked = call.client.script_check.asked;
-  std::vector<ShardIndex> left = map.active();
-  std::erase_if(left, [&](ShardIndex shard) {
-    return map[shard].state == Shard::State::kDown || std::ranges::count(asked, shard) != 0;
-  });
-  if (std::ranges::count(left, call.shard()) != 0) return {call.shard()};
-  if (std::ranges::count(left, use.witness) != 0) return {use.witness};
-  return left;
-}
-
-// The gateway's copy may have outlived a flush through another gateway, or come with an EVAL that never ran.
-// So it is used only after a shard has said, to this user, that it has the script. Silence is no yes, and a
-// yes amid a flush counts as silence, since the flush may have yet to reach that shard. It may put the call
-// off.
-bool is_at_some_shard(Call& call, ScriptCache::Use& use, std::string_view name) {
-  Client::ScriptCheck& check = call.client.script_check;
-  ScriptCache& cache = call.parts.scripts;
-  if (check.position != call.client.position) check = {call.client.position, cache.mark()};
-  if (cache.has_flushed_since(check.mark)) check.met_silence |= std::exchange(check.exists, false);
-  if (check.exists || !call.await_quiet()) return check.exists;
-  const std::vector<ShardIndex> shards = next_to_ask(call, use);
-  if (shards.empty()) {
-    // A shard that is failing over will soon answer, and a flush will soon end.
-    use.sought_since = check.met_silence ? std::min(use.sought_since, call.now) : kNever;
-    if (check.met_silence && call.now < use.sought_since + call.parts.dialler.options.hold_time) {
-      check = {};
-      call.pause();
-    }
-    return false;
-  }
-  std::vector<Command*> requests;
-  std::vector<std::int64_t> epochs;
-  for (const ShardIndex shard : shards) {
-    requests.push_back(
-        call.parts.dialler.level >= kFourthProtocolLevel
-            ? &call.aside(shard, {"GATEWAY", "STORED", use.sha, name, call.parts.map.slots_of(shard).text()})
-            : &call.aside(shard, {"SCRIPT", "EXISTS", use.sha}));
-    requests.back()->hasty_wait = kLongestScriptCheck;
-    check.asked.push_back(shard);
-    epochs.push_back(call.parts.map[shard].epoch);
-  }
-  // Older nodes do not answer a user who lacks SCRIPT EXISTS, whose scripts must go on working.
-  const bool trusts_denial = call.parts.dialler.level < kFourthProtocolLevel;
-  call.ask_first(requests, [=, &check, &cache, login = call.client.login, sha = std::string(use.sha),
-                            asked_at = cache.time()](PartReplies parts) {
-    ScriptCache::Use* const known = cache.find(login->user, sha);
-    for (std::size_t i = 0; known != nullptr && i < parts.size(); ++i) {
-      const bool failed = parts[i].starts_with('-');
-      const bool has_it = !failed && parts[i].find("\r\n:1\r\n") == parts[i].find('\r');
-      check.exists |= has_it || (trusts_denial && is_error_of_kind(parts[i], resp::Reason::kNoPermission));
-      check.met_silence |= failed && resp::worth_retrying(parts[i]);
-      if (!has_it) continue;
-      known->witness = shards[i];
-      if (!cache.has_flushed_since(check.mark)) known->sought_since = kNever;
-      if (parts[i] == "*2\r\n:1\r\n:1\r\n") known->note_stored(shards[i], epochs[i], asked_at);
-    }
-  });
-  return false;
-}
-
-// For a script that some shard has. If the gateway has dropped its body, this puts the call off to fetch it.
-bool has_body(Call& call, const ScriptCache::Use& use) {
-  if (use.body()) return true;
-  if (use.witness == kNoShard || std::exchange(call.client.script_check.body_asked, true)) return false;
-  Command& request = call.aside(use.witness, {"SCRIPT", "SHOW", use.sha});
-  request.hasty_wait = kLongestScriptCheck;
-  call.ask_first(std::array{&request},
-                 [&cache = call.parts.scripts, login = call.client.login](PartReplies parts) {
-                   std::string_view reply = parts.front();
-                   resp::Token body;
-                   if (reply.starts_with('$') && resp::read_token(reply, body) == resp::ReadStatus::kComplete)
-                     cache.add(login->user, body.text);
-                 });
-  return false;
+// Null if the script is too large to keep, or if the user may not send it.
+std::shared_ptr<Script> keep(const Call& call, const commands::Command& command, std::string_view body) {
+  const Login& login = *call.client.login;
+  return login.rights.deny(command) ? nullptr : call.parts.scripts.add(login.user, body);
 }
 
 // It may put the call off.
@@ -109,31 +35,11 @@ ScriptCall find_script(Call& call) {
   if (command == nullptr || !command->has(commands::kScriptByBody | commands::kScriptByHash) ||
       !command->accepts(inner.size()))
     return {};
-  ScriptCall script{command->has(commands::kScriptByHash), inner[1]};
-  const std::string& user = call.client.login->user;
-  ScriptCache& cache = call.parts.scripts;
-  if (script.by_hash) cache.catch_up();
-  ScriptCache::Use* const use = script.use =
-      script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
-  if (use == nullptr) return script;
-  if (!script.by_hash) return cache.note_sent(*use), script;
-  if (!use->is_brought) return script;
-  // An EVAL must neither get round a ban on the client's command, nor fail where that command would not.
-  const std::string_view eval_name = command->has(commands::kWrite) ? "EVAL" : "EVAL_RO";
-  if (!call.await_rights(*command) || call.denial_of(*command) ||
-      call.denial_of(*call.parts.table.find(eval_name)))
-    return script;
-  // A transaction's shard is not known from a script with no key.
-  const Client::Transaction* const transaction = call.client.transaction.get();
-  const bool knows_shard = transaction == nullptr || call.slot != kNoSlot;
-  const bool is_queued = transaction != nullptr && transaction->evaluated.contains(std::string(use->sha));
-  const bool goes_as_eval = is_queued ? use->body() != nullptr
-                                      : !(knows_shard && use->is_stored_at(call.shard(), call.parts.map)) &&
-                                            is_at_some_shard(call, *use, inner[0]) && has_body(call, *use);
-  if (!goes_as_eval) return script;
-  script.as_eval.assign(call.args.begin(), call.args.end());
-  script.as_eval[at] = eval_name;
-  script.as_eval[at + 1] = *use->body();
+  if (command->has(commands::kScriptByBody)) return {false, inner[1], keep(call, *command, inner[1])};
+  call.parts.scripts.catch_up();
+  ScriptCall script{true, inner[1], call.parts.scripts.find(inner[1])};
+  // The script gets its mark with the answer to the client's own EVAL.
+  if (script.known && script.known->senders.contains(call.client.id)) call.await_quiet();
   return script;
 }
 
@@ -143,7 +49,7 @@ Publishes publishes(const Call& call, const ScriptCall& script) {
   };
   if (!call.command.has(commands::kRunsOthers)) return Publishes::kNo;
   if (std::ranges::any_of(call.args, names_it)) return Publishes::kYes;
-  if (script.use != nullptr) return script.use->publishes;
+  if (script.known) return script.known->publishes;
   const commands::Command* const command =
       call.parts.table.find(call.args.subspan(call.command.keys.inner_at));
   return command != nullptr && command->has(commands::kRunsOthers) ? Publishes::kPerhaps : Publishes::kNo;
@@ -157,30 +63,14 @@ void run_script(Call& call) {
   const Publishes messages = publishes(call, script);
   if (!call.may_publish(messages)) return;
   if (call.slot == kNoSlot) call.run_alone();
-  Command& request = script.as_eval.empty() ? call.request() : call.request(script.as_eval);
+  Command& request = call.request();
   request.publishes = messages == Publishes::kYes;
   if (request.publishes) request.kind = Command::Kind::kWrite;
   if (messages != Publishes::kNo) request.route = Command::kByKeys;
-  if (script.use == nullptr) {
-    // The gateway keeps no copy of so large a script, so an EVALSHA must not overtake it.
-    if (!script.by_hash && !script.given.empty()) call.run_alone();
-    return call.send(request);
-  }
-  ScriptCache::Token copy = script.as_eval.empty() ? nullptr : call.parts.scripts.begin_copy();
-  call.send_all(std::array{&request}, [&cache = call.parts.scripts, login = call.client.login,
-                                       sha = std::string(script.use->sha), shard = call.shard(),
-                                       by_hash = script.by_hash,
-                                       copy = std::move(copy)](PartReplies parts, Joiner& reply) {
-    const bool failed = parts.front().starts_with('-');
-    const bool eval_denied = failed && resp::eval_denied(parts.front());
-    eval_denied&& by_hash ? reply.error(text_of(resp::Reason::kNoScript)) : reply.quote(parts.front());
-    ScriptCache::Use* const use = cache.find(login->user, sha);
-    if (use == nullptr) return;
-    if (is_error_of_kind(parts.front(), resp::Reason::kNoScript)) use->stored_at.clear();
-    if (!failed && !by_hash) use->witness = shard;
-    // A user who may not send EVAL is left to get NOSCRIPT, and to load the script again.
-    if (eval_denied) use->is_brought = false;
-  });
+  // If the gateway keeps no copy of a script, an EVALSHA must not overtake it.
+  if (!script.by_hash && !script.given.empty() && !script.known) call.run_alone();
+  if (!script.by_hash && script.known) request.scripts.emplace_back(script.known, call.client.id);
+  call.send(request);
 }
 
 bool is_down_or_full(const std::string& part) {
@@ -197,29 +87,33 @@ std::vector<std::string> from_live_shards(PartReplies parts) {
 
 // It fails unless every shard has the script, or will get it from the gateway with its first EVALSHA.
 void load(Call& call) {
-  send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
+  const std::shared_ptr<Script> script = keep(call, call.command, call[2]);
+  const auto combine = [&](PartReplies parts, resp::Writer& reply) {
     const std::vector<std::string> answers = from_live_shards(parts);
     if (write_first_error(answers, false, reply)) return;
-    const Client::FanOut& fan_out = *call.client.fan_out;
-    ScriptCache::Use* const use = call.parts.scripts.add(call.client.login->user, call[2]);
-    if ((use == nullptr || !fan_out.left.empty()) && write_first_error(parts, false, reply)) return;
-    if (use != nullptr && answers.size() != parts.size()) {
-      call.parts.scripts.note_sent(*use);
-      use->witness = fan_out.shards[std::ranges::find_if_not(parts, is_down_or_full) - parts.begin()];
-    }
-    reply.raw(answers.front());
+    const bool brings_it = script && numbers_flushes(call) && call.client.fan_out->left.empty();
+    if (brings_it || !write_first_error(parts, false, reply)) reply.raw(answers.front());
+  };
+  send_to_shards(call, combine, Cover::kShards, [&](Command& request) {
+    if (script) request.scripts.emplace_back(script, call.client.id);
   });
 }
 
-// For a shard that is down or lacks a script, it counts those that the gateway would bring there.
+// A shard answers 1 for a script that it has, and 2 for one that it would take from the gateway. A script
+// that no shard has may be one that does not compile.
 void exists(Call& call) {
-  send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
+  std::vector<bool> is_kept;
+  std::vector<std::string> offers;
+  for (const std::string_view sha : call.args.subspan(2)) {
+    const std::shared_ptr<Script> script = numbers_flushes(call) ? call.parts.scripts.find(sha) : nullptr;
+    is_kept.push_back(script && script->mark);
+    if (is_kept.back()) offers.insert(offers.end(), {"SCRIPT", script->sha, encoded(*script->mark), ""});
+  }
+  const auto combine = [&](PartReplies parts, resp::Writer& reply) {
     const std::vector<std::string> answers = from_live_shards(parts);
     if (write_first_error(answers, false, reply)) return;
-    std::vector<bool> everywhere;
-    for (const std::string_view sha : call.args.subspan(2))
-      everywhere.push_back(answers.size() == parts.size() ||
-                           call.parts.scripts.find(call.client.login->user, sha) != nullptr);
+    std::vector<bool> everywhere =
+        answers.size() == parts.size() ? std::vector(is_kept.size(), true) : is_kept;
     std::vector<bool> somewhere(everywhere.size());
     for (std::string_view answer : answers) {
       resp::Token token;
@@ -227,14 +121,14 @@ void exists(Call& call) {
       for (std::size_t i = 0; i < everywhere.size(); ++i) {
         resp::read_token(answer, token);
         everywhere[i] = everywhere[i] && token.integer != 0;
-        somewhere[i] = somewhere[i] || token.integer != 0;
+        somewhere[i] = somewhere[i] || token.integer == 1;
       }
     }
     reply.array(everywhere.size());
-    for (std::size_t i = 0; i < everywhere.size(); ++i) {
-      const ScriptCache::Use* const use = call.parts.scripts.find(call.client.login->user, call[2 + i]);
-      reply.integer(everywhere[i] || (somewhere[i] && use != nullptr && use->is_brought) ? 1 : 0);
-    }
+    for (std::size_t i = 0; i < everywhere.size(); ++i) reply.integer(everywhere[i] && somewhere[i] ? 1 : 0);
+  };
+  send_to_shards(call, combine, Cover::kShards, [&](Command& request) {
+    request.expectation.insert(request.expectation.begin(), offers.begin(), offers.end());
   });
 }
 
@@ -244,22 +138,35 @@ void write_changed(PartReplies parts, resp::Writer& reply) {
 
 void change_everywhere(Call& call) { send_to_shards(call, write_changed, Cover::kShardsAndHeirs); }
 
+// Gives a number that is above every shard's (K2), or 0 below level 5. With none, the call is put off or has
+// failed.
+std::optional<std::int64_t> choose_flush_number(Call& call) {
+  if (!numbers_flushes(call)) return 0;
+  const auto ask = [](Command& request) {
+    request.kind = Command::Kind::kScriptedRead;
+    request.argument_count = 2;
+    request.arguments = "$7\r\nGATEWAY\r\n$9\r\nNEXTFLUSH\r\n";
+  };
+  if (!ask_shards(call, Cover::kSlots, ask)) return std::nullopt;
+  const std::unique_ptr<Client::FanOut> asked = std::move(call.client.fan_out);
+  if (write_first_error(asked->parts, false, call.reply)) return std::nullopt;
+  std::int64_t number = 0;
+  for (const std::string& part : asked->parts) number = std::max(number, integer_of(part));
+  return number;
+}
+
 // Slots that move bring their shard's scripts, so a shard that gets some is flushed again.
 void flush_scripts(Call& call) {
   std::unique_ptr<Client::FanOut>& fan_out = call.client.fan_out;
-  if (!fan_out) {
-    if (!call.await_rights(call.command)) return;
-    fan_out = std::make_unique<Client::FanOut>();
-    fan_out->began_at = call.now;
-    // A flush that the nodes will deny must not hold up other users' scripts.
-    if (!call.denial_of(call.command)) fan_out->script_flush = call.parts.scripts.begin_flush();
+  if (!fan_out || !fan_out->flush_number) {
+    const std::optional<std::int64_t> number = choose_flush_number(call);
+    if (!number) return;
+    fan_out = std::make_unique<Client::FanOut>(Client::FanOut{.flush_number = number});
   }
-  // No copy begins amid a flush, so only the first pass can have to wait.
-  if (!fan_out->script_flush || !call.parts.scripts.is_copying())
-    return send_to_shards(call, write_changed, Cover::kSlots);
-  if (call.now < fan_out->began_at + call.parts.dialler.options.hold_time) return call.pause();
-  fan_out.reset();
-  call.fail("TRYAGAIN An earlier call of a script has yet to end, and could bring its script back");
+  send_to_shards(call, write_changed, Cover::kSlots, [number = *fan_out->flush_number](Command& request) {
+    if (number != 0)
+      request.expectation.insert(request.expectation.begin(), {"FLUSH", std::to_string(number)});
+  });
 }
 
 constexpr Rule kScriptRules[] = {
@@ -287,20 +194,14 @@ void append_to_transaction(Call& call) {
   Client::Transaction& transaction = *call.client.transaction;
   const ScriptCall script = find_script(call);
   if (call.put_off) return;
-  resp::append_request(transaction.commands, script.as_eval.empty() ? call.args : Args(script.as_eval));
+  resp::append_request(transaction.commands, call.args);
   transaction.publishes = std::max(transaction.publishes, publishes(call, script));
-  if (!script.as_eval.empty() && !transaction.copied_at &&
-      !transaction.evaluated.contains(std::string(script.use->sha)))
-    transaction.copied_at = call.parts.scripts.mark();
-  if (script.use != nullptr && (!script.by_hash || !script.as_eval.empty()))
-    transaction.evaluated.emplace(script.use->sha);
-  if (script.given.empty() || !script.as_eval.empty()) return;
-  if (!script.by_hash) {
-    if (script.use == nullptr) transaction.scripts.try_emplace(commands::sha1_hex(script.given), false);
-  } else if (script.given.size() == kShaSize &&
-             !transaction.evaluated.contains(commands::lower(script.given))) {
-    transaction.scripts.try_emplace(commands::lower(script.given), true);
-  }
+  if (!script.by_hash && script.known) transaction.given.emplace_back(script.known, call.client.id);
+  // From level 5 on, a node gives up a gateway's transaction by itself when it comes to a missing script.
+  if (numbers_flushes(call) || script.given.empty() || (script.by_hash && script.given.size() != kShaSize))
+    return;
+  transaction.scripts.try_emplace(
+      script.by_hash ? commands::lower(script.given) : commands::sha1_hex(script.given), script.by_hash);
 }
 
 }  // namespace quorate::gateway

@@ -96,18 +96,9 @@ void watch(Call& call) {
 }
 
 void send_transaction(Call& call, std::span<Command* const> requests, TransactionAudience audience) {
-  if (requests.size() == 1 && call.client.transaction->evaluated.empty()) return call.send(*requests.front());
-  call.send_all(requests,
-                [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
-                 hashes = std::move(call.client.transaction->evaluated),
-                 copy = call.client.transaction->copied_at ? call.parts.scripts.begin_copy() : nullptr,
-                 audience = std::move(audience)](std::span<const std::string> parts, Joiner& reply) {
-                  audience.write(parts, reply);
-                  if (!parts.front().starts_with('-') || !std::exchange(client.eval_denied, false)) return;
-                  for (const std::string& sha : hashes) {
-                    if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->is_brought = false;
-                  }
-                });
+  if (requests.size() == 1) return call.send(*requests.front());
+  call.send_all(requests, [audience = std::move(audience)](std::span<const std::string> parts,
+                                                           Joiner& reply) { audience.write(parts, reply); });
 }
 
 void exec(Call& call) {
@@ -128,9 +119,6 @@ void exec(Call& call) {
     call.fail(kCrossSlot);
   } else if (client.watches && client.watches->failed) {
     call.refuse(resp::Reason::kWatchFailed);
-  } else if (transaction.copied_at && call.parts.scripts.has_flushed_since(*transaction.copied_at)) {
-    // The transaction would bring a flushed script back.
-    call.refuse({resp::Reason::kDiscarded, {text_of(resp::Reason::kNoScript)}});
   } else if (!call.may_publish(transaction.publishes)) {
     if (call.put_off) return;
   } else {
@@ -145,6 +133,7 @@ void exec(Call& call) {
     audience.ask(call, requests);
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
+    request.scripts = std::move(transaction.given);
     for (const auto& [sha, needed] : transaction.scripts) {
       if (needed) request.expectation.push_back(sha);
     }

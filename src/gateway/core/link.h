@@ -15,6 +15,7 @@
 #include "gateway/core/options.h"
 #include "gateway/core/reply_room.h"
 #include "gateway/core/rights.h"
+#include "gateway/core/script_cache.h"
 #include "gateway/core/shard_map.h"
 #include "gateway/core/stats.h"
 #include "resp/errors.h"
@@ -117,6 +118,7 @@ struct Dialler {
   std::vector<std::pair<std::shared_ptr<Login>, Address>> hang_ups;
   std::function<void(const Login& login, std::string_view push)> invalidate;
   ReplyRoom reply_room;
+  ScriptCache scripts;
   std::function<void(std::uint64_t client)> close_for_memory = [](std::uint64_t) {};
   bool missed_invalidations = false;  // Since the last turn, so clients must drop all that they cache.
   std::vector<std::unique_ptr<Link>> retired;

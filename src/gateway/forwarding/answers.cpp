@@ -54,6 +54,12 @@ void blame_first(const DataLink& link) {
   }
 }
 
+keyspace::ScriptStamp stamp_in(std::string_view reply) {
+  resp::Token token;
+  resp::read_token(reply, token);
+  return decoded<keyspace::ScriptStamp>(token.text).value_or(keyspace::ScriptStamp());
+}
+
 // Leaves the reply that comes before it.
 std::string_view take_trail(std::string_view& reply) {
   std::string_view rest = reply;
@@ -100,6 +106,7 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
     return parts_.sender.advance(&request, now);
   }
   if (!link.shared && reason == Reason::kReady) return take_offer(request, link, now);
+  if (reason == Reason::kNeedScript) return bring_script(request, link, resp::parse_error(reply).detail, now);
 
   const bool final = !failed || (!tagged && !may_pass(reason));
   if (final && link.refused_at > link.served_at) link.held_up_at = link.refused_at;
@@ -120,11 +127,12 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
 
 void Answers::take_preamble_reply(Request& request, DataLink& link, std::string_view reply) {
   const bool is_place = request.command().keeps_place() && link.preamble_replies + 1 == request.hints();
-  const bool fits = reply.starts_with(is_place ? ':' : '+');
+  const bool is_stamp = request.command().asks_stamp && link.preamble_replies == 0;
+  const bool fits = reply.starts_with(is_place ? ':' : is_stamp ? '$' : '+');
+  if (is_stamp && fits) request.sent()->stamp = stamp_in(reply);
   if (!fits && !reply.starts_with('-')) return link.fail_garbled();
   const bool not_queued = !fits && link.preamble_replies >= request.hints();
   link.queue_error = not_queued ? error_text(reply) : "";
-  if (not_queued && resp::eval_denied(link.reason_of(reply))) request.origin->eval_denied = true;
   if (link.preamble_replies++ == 0) request.sent()->understood = request.sent()->expects && fits;
   if (is_place && fits) request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
 }
@@ -176,6 +184,7 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
     }
   }
   if (request.writes()) note_write(request, reply);
+  if (!command.scripts.empty()) note_scripts(request, reply);
   if (request.trouble.failures > 0 && request.trouble.since != kNever) {
     ++parts_.dialler.stats.delayed;
     parts_.dialler.stats.delay += now - request.trouble.since;
@@ -220,6 +229,36 @@ void Answers::take_final(Request& request, std::string_view reply, bool unnamed_
   // The slot may have moved while the reply was on its way.
   if (slot != kNoSlot && map_.owner(slot) != send.shard)
     written.add(map_, map_.owner(slot), send.era, send.epoch, send.replaced);
+}
+
+// A transaction that was given up has sent no script. An EVAL may have, whatever its reply.
+void Answers::note_scripts(const Request& request, std::string_view reply) {
+  const Command& command = request.command();
+  if (command.preamble_commands != 0 && (is_null(reply) || reply.starts_with('-'))) return;
+  for (const GivenScript& given : command.scripts)
+    parts_.dialler.scripts.note_given(given.script(), request.sent()->stamp);
+}
+
+// The request goes again with the script, or with word that the gateway lacks it. Only the shard can then
+// refuse the call in its place among the client's others.
+void Answers::bring_script(Request& request, DataLink& link, std::string_view sha, Instant now) {
+  QUORATE_PROBE("a shard asks a gateway for a script");
+  link.served_at = now;
+  const std::shared_ptr<Script> script = parts_.dialler.scripts.find(sha);
+  Request::Trouble& trouble = request.trouble;
+  if (!script || !script->mark) {
+    trouble.needed.push_back(std::make_shared<Script>(Script{std::string(sha)}));
+  } else if (script->brought_on != link.number() || script->brought_at < request.last_send.at ||
+             std::exchange(trouble.awaited_script, true)) {
+    // Otherwise a whole pipeline would carry the body.
+    trouble.needed.push_back(script);
+    script->brought_on = link.number();
+    script->brought_at = now;
+  }
+  if (!link.shared) release_link(request, link, false, true, now);
+  trouble.since = kNever;
+  request.take_back();
+  parts_.sender.advance(&request, now);
 }
 
 void Answers::poll_again(Request& request, std::int64_t number, Instant now) {

@@ -37,6 +37,8 @@ class Answers final : public LinkPool::User {
   void take_final(Request& request, std::string_view reply, bool unnamed_messages, Instant now);
   void note_effects(const Request& request, std::string_view reply, bool unnamed_messages, Instant now);
   void note_write(const Request& request, std::string_view reply) const;
+  void note_scripts(const Request& request, std::string_view reply);
+  void bring_script(Request& request, DataLink& link, std::string_view sha, Instant now);
   void poll_again(Request& request, std::int64_t number, Instant now);
   void take_offer(Request& request, DataLink& link, Instant now);
   void take_shedding(Request& request, DataLink& link, Instant now);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "gateway/core/script_cache.h"
 #include "gateway/core/shard_map.h"
 #include "gateway/forwarding/timing.h"
 #include "sessions/tag.h"
@@ -65,6 +66,7 @@ struct CommandTraits {
   bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
   bool flushes = false;
   bool has_once = false;
+  bool asks_stamp = false;      // For its scripts (K2).
   bool tracked = false;         // Its client may cache the reply.
   bool only_if_repeat = false;  // It is shed, unless its shard finds that its ONCE has run.
   // With no slot it goes to `pinned_shard`, or with none to the map's home.
@@ -97,9 +99,10 @@ struct Command : CommandTraits {
   // With `pinned_shard`, a node to take the place of its primary. The command changes that node's settings,
   // goes as a read on a private link, and is not sent again if that link breaks.
   std::unique_ptr<Address> pinned_node;
-  std::string caller;     // The client's address and name, if a node is to be told them.
-  std::string preamble;   // Whole commands to send first, whose replies are dropped.
-  std::string arguments;  // Of the command that counts, encoded.
+  std::vector<GivenScript> scripts;  // Those whose bodies it has.
+  std::string caller;                // The client's address and name, if a node is to be told them.
+  std::string preamble;              // Whole commands to send first, whose replies are dropped.
+  std::string arguments;             // Of the command that counts, encoded.
 };
 
 }  // namespace quorate::gateway

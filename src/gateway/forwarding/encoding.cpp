@@ -19,6 +19,7 @@ std::vector<std::string_view> switches_of(const Request& request) {
   if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
   if (command.only_if_repeat || request.trouble.unless_repeat) words.emplace_back("REPEAT");
   if (command.tracked) words.emplace_back("TRACK");
+  if (command.asks_stamp) words.emplace_back("STAMP");
   if (const std::uint64_t& writer = request.origin->writer;
       command.kind == Command::Kind::kWrite && writer != 0)
     words.insert(words.end(), {"WRITER", {reinterpret_cast<const char*>(&writer), sizeof writer}});
@@ -47,7 +48,8 @@ void write_expectation(const Request& request, std::string_view tag, const Shard
   const Command& command = request.command();
   const std::vector<std::string_view> switches = switches_of(request);
   const std::size_t cancels = request.sent()->cancels;
-  writer.array(command.expectation.size() + 2 * cancels + switches.size() + 3);
+  writer.array(command.expectation.size() + 2 * cancels + switches.size() +
+               4 * request.trouble.needed.size() + 3);
   writer.raw("$7\r\nGATEWAY\r\n$6\r\nEXPECT\r\n");
   writer.bulk(tag);
   const auto due = request.origin->order.cancels.due_before(command.slot, request.last_send.shard, map);
@@ -56,6 +58,12 @@ void write_expectation(const Request& request, std::string_view tag, const Shard
     writer.bulk(due[i]);
   }
   for (const std::string_view word : switches) writer.bulk(word);
+  for (const std::shared_ptr<const Script>& script : request.trouble.needed) {
+    writer.bulk("SCRIPT");
+    writer.bulk(script->sha);
+    writer.bulk(script->mark ? encoded(*script->mark) : "");
+    writer.bulk(script->body);
+  }
   for (const std::string& word : command.expectation) writer.bulk(word);
 }
 
@@ -76,7 +84,8 @@ void write_next_poll(std::string_view arguments, std::int64_t number, resp::Writ
 }  // namespace
 
 bool has_expectation(const Request& request) {
-  return !request.command().expectation.empty() || !switches_of(request).empty();
+  return !request.command().expectation.empty() || !request.trouble.needed.empty() ||
+         !switches_of(request).empty();
 }
 
 void encode(const Request& request, const ShardMap& map, Instant now, Duration longest_block,

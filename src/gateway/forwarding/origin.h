@@ -80,7 +80,6 @@ class Origin {
   std::uint64_t writer = 0;       // With NOLOOP, it names the client in the invalidations of its own writes.
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
-  bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.
   std::optional<Slot> held_back;  // The slot of a command that waits for its requests to end.
   bool eager = false;             // Its latest input came right after the one before.
   bool stale_reads = false;       // It has sent STALEREADS. Forwarder::assign() makes that count.

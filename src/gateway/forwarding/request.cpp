@@ -41,6 +41,7 @@ void Requests::free(Request& request) {
   }
   static_cast<CommandTraits&>(command) = {};
   command.expectation.clear();
+  command.scripts.clear();
   command.caller.clear();
   empty_out(command.preamble);
   empty_out(command.arguments);

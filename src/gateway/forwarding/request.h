@@ -30,6 +30,7 @@ struct Sent {
   bool overtaken = false;        // Since it was sent, an earlier request has had to go again.
   bool follows_setting = false;  // The reply to a GATEWAY PACE or HELLO comes first.
   bool is_last_look = false;     // It blocks, but its client can wait no longer.
+  keyspace::ScriptStamp stamp;   // If it has asked for one.
 };
 using Attempt = std::variant<Behind, Waiting, Sent>;
 
@@ -62,6 +63,9 @@ class Request : Command {
     std::uint8_t garbled = 0;            // Replies that could not be read.
     unsigned looks_to_stall = 0;         // That Paths must take before it replaces this one's link again.
     std::unique_ptr<Address> broken_by;  // The node that closed the link of the last send.
+    // The scripts that a shard has asked for. One with no mark stands for a script that the gateway lacks.
+    std::vector<std::shared_ptr<const Script>> needed;
+    bool awaited_script = false;  // It has been sent again behind another request that had one of them.
     // An error that every new send would get. It is given once no earlier send can run.
     std::unique_ptr<resp::Refusal> last_word;
     // Its error, unless its shard finds that its ONCE has run. Only the shard knows, so it is still sent.

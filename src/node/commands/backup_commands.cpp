@@ -132,9 +132,12 @@ void execute(Call& call, std::string imported) {
   const keyspace::Cursors cursors = keyspace::cursors_in(call.db.store());
   const std::string claims(claims_value(call));
   const std::string arrivals(keyspace::library_value(call.db.store(), keyspace::kArrivalsKey));
+  const keyspace::FlushMark flushes = keyspace::flushes_in(call.db.store());
   QUORATE_CHECK(call.db.apply(entries));
-  // An import may replace the library slot, but the slots keep their roles (B1) and their claims (M2).
+  // An import may replace the library slot, but the slots keep their roles (B1) and their claims (M2),
+  // and the shard keeps its flushes (K2).
   std::string tables;
+  keyspace::describe_flushes(call.db.store(), flushes, tables);
   if (call.db.pairings() != pairings) {
     keyspace::describe(pairings, tables);
     keyspace::describe(cursors, tables);

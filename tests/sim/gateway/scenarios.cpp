@@ -107,6 +107,32 @@ void evalsha_follows_a_moved_slot(Scene& scene) {
     scene.stage.violate("an EVALSHA missed its script or its turn", script.reply.describe());
 }
 
+// The call carries the script to a shard that another gateway's flush may reach first, while slots move.
+void flush_at_another_gateway_ends_a_script(Scene& scene) {
+  const std::string body = "return 7", sha = commands::sha1_hex(body);
+  const SlotSet moved(0, 999);
+  const std::vector keys{scene.key_in(moved), scene.key_in(scene.cluster.slots_of(0) - moved),
+                         scene.key_in(scene.cluster.slots_of(1))};
+  const auto any_key = [&] { return keys[scene.stage.random.below(keys.size())]; };
+  Application& client = scene.connect();
+  Application& flusher = scene.connect(1);
+  scene.call(flusher, {"GET", keys[0]});
+  scene.call(client, {"EVAL", body, "1", any_key()});
+  if (scene.stage.random.chance(0.5)) scene.cluster.move(0, 1 + scene.stage.random.below(2), moved);
+  const Operation& flush = flusher.send({"SCRIPT", "FLUSH"});
+  while (!flush.done()) scene.call(client, {"EVALSHA", sha, "1", any_key()});
+  if (flush.reply.is_error()) throw Violation{"a client got an error", flush.reply.text};
+  for (const std::string& key : keys) {
+    if (!scene.call(client, {"EVALSHA", sha, "1", key}).is_error())
+      scene.stage.violate("a script has outlived its flush", key);
+  }
+  client.send({"EVAL", body, "1", any_key()});
+  for (const std::string& key : keys) {
+    if (const resp::Reply& reply = scene.call(client, {"EVALSHA", sha, "1", key}); reply.integer != 7)
+      scene.stage.violate("an EVALSHA missed its script or its turn", reply.describe());
+  }
+}
+
 // The slot may move meanwhile, so that the gateway sends the command again instead of hearing READY.
 void consumer_closes_while_its_gateway_is_stalled(Scene& scene) {
   const SlotSet slots(0, 999);
@@ -457,7 +483,8 @@ Result run_scenarios(std::uint64_t seed, Detail detail) {
        consumer_comes_and_goes_while_its_gateway_is_stalled, waiters_are_served_in_order,
        function_reaches_a_new_shard, write_in_doubt_arrives_late<false>, write_in_doubt_arrives_late<true>,
        wait_covers_writes_at_the_old_gateway, publisher_keeps_its_turns_at_the_new_gateway,
-       client_moves_to_another_forwarder, pipeline_meets_a_full_shard, repeat_meets_a_refusal},
+       client_moves_to_another_forwarder, pipeline_meets_a_full_shard, repeat_meets_a_refusal,
+       flush_at_another_gateway_ends_a_script},
       seed, detail);
 }
 

@@ -1,4 +1,4 @@
-#include "gateway/clients/script_text.h"
+#include "gateway/core/script_text.h"
 
 #include <algorithm>
 
