@@ -40,6 +40,8 @@ constexpr DataForm kDataForms[] = {{"quorate|peer", "feed", "quorate|export"},
                                    {"quorate|standby", "contact", "quorate|import"},
                                    {"quorate|hold", "release", "quorate|import"}};
 
+constexpr std::size_t kShortestLikelyHash = 16;
+
 std::string_view apply_password_rule(User& user, std::string_view rule) {
   const bool hashed = rule[0] == '#' || rule[0] == '!';
   const std::string hash = hashed ? std::string(rule.substr(1)) : sha256_hex(rule.substr(1));
@@ -199,6 +201,13 @@ void Users::read(std::string_view default_password, std::string_view acl_file) {
     std::vector<std::string_view> words;
     if (!resp::split_words(line, storage, words)) fail("a quote is not closed");
     if (words.size() < 2 || !is_word(words[0], "user")) fail("expected 'user NAME RULE...'");
+    // A rule that starts with # is the hash of a password.
+    const auto is_comment = [](std::string_view word) {
+      return word.starts_with('#') && (word.size() < kShortestLikelyHash ||
+                                       word.find_first_not_of("0123456789abcdefABCDEF", 1) != word.npos);
+    };
+    if (std::ranges::any_of(Args(words).subspan(2), is_comment))
+      fail("a comment must have a line of its own");
     if (!seen.emplace(words[1]).second) fail("this user is defined twice");
     if (words[1] == kDefaultUser && !default_password.empty()) {
       // The line defines the user, who starts with the node's password and nothing else.

@@ -75,6 +75,9 @@ TEST_F(CommandTest, AnAclFileClosesTheDefaultUserAndItsErrorsShowNoSecret) {
   EXPECT_THAT(
       [&] { executor.load_users("", "\nuser app on >half secret\n"); },
       ::testing::ThrowsMessage<std::runtime_error>(AllOf(HasSubstr("line 2"), Not(HasSubstr("secret")))));
+  EXPECT_THAT(
+      [&] { executor.load_users("", "user app on >secret # billing\n"); },
+      ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("a comment must have a line of its own")));
   executor.load_users("", "user app on >secret\n");
   EXPECT_THAT(run("ping"), StartsWith("-NOAUTH"));
 }
