@@ -12,24 +12,35 @@ class Cores:
     def __init__(self, numbers: Iterable[int]) -> None:
         self.shared = set(numbers)
         self._count = len(self.shared)
-        self._taken: dict[Job, float] = {}
+        self._jobs: set[Job] = set()
         self._owned: dict[Job, set[int]] = {}
+        self._in_use = 0.0
 
-    def _wanted(self, job: Job) -> float:
-        return min(job.demand.cores, self._count)
+    def _needed(self, jobs: Iterable[Job]) -> float:
+        """Tests that share cores mostly wait, so they may take half of those on which idle jobs compute."""
+        demands = [job.demand for job in jobs]
+        total = sum(min(each.cores, self._count) for each in demands)
+        idle = sum(each.cores for each in demands if each.idle)
+        tests = sum(each.cores for each in demands if not each.idle and not each.own)
+        return total - min(tests, idle / 2)
 
     def fits(self, job: Job) -> bool:
-        return sum(self._taken.values()) + self._wanted(job) <= self._count
+        return self._needed([*self._jobs, job]) <= self._count
+
+    def costs_nothing(self, job: Job) -> bool:
+        return not job.demand.own and not job.demand.idle and self._needed([*self._jobs, job]) <= self._in_use
 
     def take(self, job: Job) -> None:
         assert job.demand.cores > 0 and self.fits(job)
-        self._taken[job] = self._wanted(job)
+        self._jobs.add(job)
+        self._in_use = self._needed(self._jobs)
         if job.demand.own:
-            self._owned[job] = set(sorted(self.shared)[: int(self._wanted(job))])
+            self._owned[job] = set(sorted(self.shared)[: int(job.demand.cores)])
             self.shared = self.shared - self._owned[job]
 
     def give_back(self, job: Job) -> None:
-        del self._taken[job]
+        self._jobs.remove(job)
+        self._in_use = self._needed(self._jobs)
         self.shared = self.shared | self._owned.pop(job, set())
 
     def of(self, job: Job) -> set[int]:

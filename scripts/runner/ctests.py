@@ -8,7 +8,7 @@ from pathlib import Path
 
 from . import durations
 from .choice import Choice
-from .job import FAILED, Demand, Ending, Job, Outcome, when_idle
+from .job import FAILED, Demand, Ending, Job, Outcome
 
 LEFT_OUT = re.compile(r"\[  SKIPPED \].*|.*DISABLED TEST.*")
 
@@ -43,10 +43,10 @@ class FindCtests(Job):
             # ctest gives no command for a program that has not been built.
             command = test.get("command", ["sh", "-c", "echo It has not been built; false"])
             # A simulator has its own clock, but some unit tests use real sockets and timers.
-            command, cores = (command, 1) if cwd.name == "unit" else (when_idle(*command), 0.75)
+            demand = Demand(1, idle=cwd.name != "unit")
             seconds = durations.expected(name)
             jobs += [
-                Ctest(name, command, Demand(cores), env, cwd, seconds=seconds, apart=True)
+                Ctest(name, command, demand, env, cwd, seconds=seconds, apart=True)
                 for _ in range(self.choice.repeats)
             ]
         return jobs

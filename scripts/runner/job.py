@@ -8,10 +8,14 @@ PASSED, FAILED, SKIPPED, XFAILED = "passed", "failed", "skipped", "xfailed"
 
 @dataclass(frozen=True)
 class Demand:
-    """How many cores a job keeps busy. If they are its `own`, no other job runs on them."""
+    """How many cores a job keeps busy."""
 
     cores: float
-    own: bool = False
+    own: bool = False  # No other job runs on them.
+    idle: bool = False  # It only computes, so it gives way at once to a test that wakes.
+
+    def __str__(self) -> str:
+        return f"{self.cores:g} {'own' if self.own else 'idle' if self.idle else 'shared'}"
 
 
 @dataclass(frozen=True)
@@ -57,8 +61,3 @@ class Job:
     def sequels(self, ending: Ending) -> list["Job"]:
         """The jobs that this one has found."""
         return []
-
-
-def when_idle(*command: str) -> list[str]:
-    """Work that only computes takes the time that waiting tests leave, and gives way to them at once."""
-    return ["chrt", "--idle", "0", *command]

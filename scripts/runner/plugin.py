@@ -7,15 +7,19 @@ import re
 from pathlib import Path
 from typing import Any
 
+from .demands import LOADED, TIMED, UNTIMED
+
 FOLDER = Path(os.environ["QUORATE_JOB"])
 # A test that runs pytest itself must not pass this on.
 CHOSEN = json.loads(os.environ.pop("QUORATE_TESTS", "null"))
 
 
-def is_timed(item: Any) -> bool:
-    """Whether a test judges time: it says so, runs a checked load, or reads a stopwatch."""
+def kind_of(item: Any) -> str:
+    """A test judges time if it runs a checked load, reads a stopwatch, or says so."""
+    if "load" in item.fixturenames:
+        return LOADED
     reads_clock = re.search(r"\b(monotonic|perf_counter)\(", inspect.getsource(item.function))
-    return bool(item.get_closest_marker("timed") or "load" in item.fixturenames or reads_clock)
+    return TIMED if reads_clock or item.get_closest_marker("timed") else UNTIMED
 
 
 def processor_seconds() -> float:
@@ -29,7 +33,7 @@ def pytest_collection_modifyitems(items: list[Any]) -> None:
 
 def pytest_collection_finish(session: Any) -> None:
     if CHOSEN is None:
-        found = [{"id": item.nodeid, "timed": is_timed(item)} for item in session.items]
+        found = [{"id": item.nodeid, "kind": kind_of(item)} for item in session.items]
         (FOLDER / "found.json").write_text(json.dumps(found))
 
 

@@ -42,6 +42,8 @@ class Process:
         self._scratch = tempfile.mkdtemp(prefix="q")  # The path of a socket in it may have only 107 bytes.
         os.chmod(self._scratch, 0o1777)  # Some tests run nodes as another user.
         wrapper = [*([APART] if can_keep_apart() else []), KEEP_LOGS] if job.apart else as_developer()
+        if job.demand.idle:
+            wrapper += ["chrt", "--idle", "0"]
         self._began = time.monotonic()
         with (folder / "output.log").open("wb") as output:
             self._child = subprocess.Popen(

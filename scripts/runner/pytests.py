@@ -12,6 +12,8 @@ from .job import FAILED, Demand, Ending, Job, Outcome
 PYTEST = [sys.executable, "-m", "pytest", "-p", "runner.plugin", "-p", "no:xdist", "--tb=short"]
 # Starting pytest and a file system takes half a second, so short tests that are not timed share a start.
 BATCH_SECONDS = 15
+# A timed test whose duration is not on file usually takes this long.
+TIMED_SECONDS = 8
 
 
 @dataclass(eq=False)
@@ -49,10 +51,10 @@ def seconds_of(tests: list[str]) -> int:
 
 @dataclass(eq=False)
 class FindPytests(Job):
-    """`demand_of` takes a test's name, and whether it is timed."""
+    """`demand_of` takes a test's name, and its kind."""
 
     choice: Choice = Choice()
-    demand_of: Callable[[str, bool], Demand] = lambda test, timed: Demand(1)
+    demand_of: Callable[[str, str], Demand] = lambda test, kind: Demand(1)
 
     def sequels(self, ending: Ending) -> list[Job]:
         """If one file cannot be read, the others still run."""
@@ -60,7 +62,7 @@ class FindPytests(Job):
         alike: dict[tuple[str, Demand], list[str]] = {}
         for test in json.loads(found.read_text()) if found.exists() else []:
             if self.choice.has(f"{self.name}:{test['id']}"):
-                key = test["id"].partition("::")[0], self.demand_of(test["id"], test["timed"])
+                key = test["id"].partition("::")[0], self.demand_of(test["id"], test["kind"])
                 alike.setdefault(key, []).append(test["id"])
         return [
             Batch(
@@ -69,7 +71,7 @@ class FindPytests(Job):
                 demand,
                 self.env | {"QUORATE_TESTS": json.dumps(batch)},
                 self.cwd,
-                seconds=seconds_of(batch),
+                seconds=max(seconds_of(batch), TIMED_SECONDS if demand.own else 0),
                 apart=True,
                 suite=self.name,
                 tests=batch,

@@ -41,14 +41,19 @@ class Queue:
         self._waiting.sort(key=lambda job: (not job.prepares, -job.seconds * job.demand.cores))
 
     def _start_jobs(self) -> bool:
-        """Returns whether any job runs. No job passes one that waits for cores, which would then never get them."""
+        """Returns whether any job runs. A job passes one that waits for cores only if that delays nothing."""
         starting: list[Job] = []
+        may_start = self._cores.fits
         for job in self._waiting:
-            if self._passed.issuperset(job.needs):
-                if not self._cores.fits(job) or ((self._running or starting) and short_of_memory()):
-                    break
+            if not self._passed.issuperset(job.needs):
+                continue
+            if may_start(job) and not ((self._running or starting) and short_of_memory()):
                 self._cores.take(job)
                 starting.append(job)
+            elif may_start == self._cores.fits:
+                may_start = self._cores.costs_nothing
+            elif not job.demand.own and not job.demand.idle:
+                break
         self._move_jobs()
         for job in starting:
             self._waiting.remove(job)

@@ -64,15 +64,14 @@ class Record:
     def add(self, job: Job, ending: Ending, cores: set[int]) -> bool:
         """Returns whether the job passed."""
         began = self._now() - ending.seconds
-        demand = f"{job.demand.cores:g} {'own' if job.demand.own else 'shared'}"
-        self._append("jobs.tsv", began, ending.seconds, ending.processor_seconds, demand, job.name)
+        self._append("jobs.tsv", began, ending.seconds, ending.processor_seconds, job.demand, job.name)
         outcomes = job.outcomes(ending)
         for outcome in outcomes:
             if outcome.verdict == FAILED or not job.prepares:
                 self.count(outcome, f"The logs are in {ending.folder}")
         if any(outcome.verdict == FAILED for outcome in outcomes):
             load = [line for moment, line in self._load if moment >= began - 5]
-            heading = f"{job.name} asked for {demand} cores, and ended on {sorted(cores)}"
+            heading = f"{job.name} asked for {job.demand} cores, and ended on {sorted(cores)}"
             (ending.folder / "load.txt").write_text("\n".join([heading, *load, ""]))
             return False
         return True

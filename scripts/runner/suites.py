@@ -7,7 +7,7 @@ from pathlib import Path
 from . import ROOT, demands, durations
 from .choice import Choice
 from .ctests import FindCtests
-from .job import Demand, Job, when_idle
+from .job import Demand, Job
 from .pytests import PYTEST, FindPytests
 
 # These need only Debian's packages.
@@ -84,16 +84,16 @@ class Suites:
         # This build compiles each file alone, which shows a missing include.
         thread = [f"BUILD={self._thread}", "SANITIZE=thread", "UNITY=1"]
         make = ["make", f"JOBS={self._cores}"]
-        idle, some = when_idle(*make), Demand(self._cores / 8)
+        some, more = Demand(self._cores / 8, idle=True), Demand(self._cores / 4, idle=True)
         steps = [
-            Job("programs", [*make, "test-programs", *plain], some),
+            Job("programs", [*make, "test-programs", *plain], Demand(self._cores / 8)),
             Job("clients-install", [*make, "clients"], Demand(0.25)),
             Job("kubernetes-install", [*make, "kubernetes"], Demand(0.25)),
-            Job("build-tests", [*idle, "build-tests", *plain], some, needs=("programs",)),
-            Job("thread-programs", [*idle, "test-programs", *thread], Demand(self._cores / 4)),
-            Job("address-programs", [*idle, "test-programs", *address], Demand(self._cores / 4)),
-            Job("address-tests", [*idle, "build-tests", *address], some, needs=("address-programs",)),
-            Job("releases", [*idle, "releases"], some),
+            Job("build-tests", [*make, "build-tests", *plain], some, needs=("programs",)),
+            Job("thread-programs", [*make, "test-programs", *thread], more),
+            Job("address-programs", [*make, "test-programs", *address], more),
+            Job("address-tests", [*make, "build-tests", *address], some, needs=("address-programs",)),
+            Job("releases", [*make, "releases"], some),
         ]
         return [replace(step, prepares=True) for step in steps]
 
@@ -107,7 +107,7 @@ class Suites:
         arguments: list[str],
         needs: list[str],
         env: dict[str, str] | None = None,
-        demand_of: Callable[[str, bool], Demand] = demands.plain,
+        demand_of: Callable[[str, str], Demand] = demands.plain,
     ) -> Job:
         return FindPytests(
             name,
@@ -125,5 +125,5 @@ class Suites:
         return self._pytests(name, arguments, [need], env, demands.sanitized)
 
     def _check(self, name: str, target: str) -> Job:
-        command = when_idle("make", f"JOBS={self._cores}", target)
-        return Job(name, command, Demand(self._cores / 8), seconds=durations.expected(name))
+        command = ["make", f"JOBS={self._cores}", target]
+        return Job(name, command, Demand(self._cores / 8, idle=True), seconds=durations.expected(name))

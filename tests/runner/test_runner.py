@@ -56,6 +56,14 @@ def test_the_longest_job_that_is_ready_starts_first(run):
     assert run.passed
 
 
+def test_only_a_test_that_fits_beside_idle_work_passes_a_job_that_waits(run):
+    build = shell("build", "chrt -p $$ | grep SCHED_IDLE && sleep 2", Demand(1, idle=True), seconds=99)
+    timed = shell("timed", demand=Demand(1, own=True), seconds=9)
+    heavy, light = shell("heavy", seconds=0.1), shell("light", demand=Demand(0.5), seconds=1)
+    verdicts = run(build, timed, light, heavy, cores=CORES[:1])
+    assert list(verdicts) == ["light", "build", "timed", "heavy"] and run.passed
+
+
 def test_a_failure_stops_only_what_needs_it_and_is_not_tried_again(run, tmp_path, capsys):
     build = shell("build", f"echo try >>{tmp_path}/tries; echo no compiler; false", prepares=True)
     verdicts = run(build, shell("built", needs=("build",)), shell("other"))
@@ -168,8 +176,8 @@ def test_tests_that_judge_time_are_found(run, tmp_path):
         "@pytest.mark.timed\ndef test_mark(): pass\ndef test_other(): pass\n"
     )
     seen = {}
-    run(pytests(tmp_path, demand_of=lambda test, timed: seen.update({test[16:]: timed}) or ONE))
-    assert seen == {"load": True, "clock": True, "mark": True, "other": False}
+    run(pytests(tmp_path, demand_of=lambda test, kind: seen.update({test[16:]: kind}) or ONE))
+    assert seen == {"load": "loaded", "clock": "timed", "mark": "timed", "other": "untimed"}
 
 
 @pytest.mark.parametrize("no_skips", ["", "1"])
