@@ -38,4 +38,5 @@ endif()
 include(tests/upgrade/next_release.cmake)
 include(tests/broken/broken_server.cmake)
 compile_alone(src/commands/waiters.cpp src/commands/attempt.cpp)  # The simulator of the gateway has its own.
+compile_alone(src/commands/scripts/script_commands.cpp)  # Likewise.
 compile_alone(src/keyspace/mirror.cpp src/keyspace/pairing_steps.cpp src/keyspace/role_check.cpp)  # So does standby_rules.

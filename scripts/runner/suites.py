@@ -16,6 +16,7 @@ UPGRADES = (
     "tests/cluster/test_upgrade.py",
     "tests/cluster/test_upgrade_of_a_logger.py",
     "tests/cluster/test_upgrade_of_a_pair.py",
+    "tests/cluster/test_upgrade_of_scripts.py",
 )
 OF_SOCKETS = (
     "gateway",
