@@ -47,7 +47,7 @@ bool old_roll;
 byte witnesses = ALL, restored, heard;
 byte ran, promised;
 byte live;              /* nodes whose copies have outlived the stop */
-bool from_disks;        /* the roll was renewed by voters that had no receipts */
+bool from_disks;        /* the renewal of the roll was cold (R1) */
 bool lost_power;
 bool unsynced;          /* the last write, until a record follows it */
 hidden byte i, no_lost_write, one_roll, set_aside, comes_back, forgets_nothing;
@@ -192,10 +192,10 @@ inline start(n) { d_step { !IN(n, heard); printf("> node %d starts\n", n); heard
 #define OWED(n) (IN(n, witnesses) && KNOWN(n) && (disk[n].has == promised || disk[n].last > R.tenure))
 #endif
 
-#ifdef LIMIT_R3_LEFT_OUT        /* they would come back without receipts too */
-#define KEPT_RECEIPTS true
+#ifdef LIMIT_R3_LEFT_OUT        /* they would come back after a cold renewal too */
+#define REMEMBERED true
 #else
-#define KEPT_RECEIPTS !from_disks
+#define REMEMBERED !from_disks
 #endif
 
 #ifdef BREAK_R4_SET_ASIDE
@@ -321,9 +321,9 @@ init {
        heard == ALL && !lost_power && restored == 0 && live == 0;
        CHECK(comes_back, MAY_STAND(0) || MAY_STAND(1) || MAY_STAND(2))
      }
-#ifdef RECOVERED                /* with receipts, the survivors need no one else */
+#ifdef RECOVERED                /* unless the renewal is cold, the survivors need no one else */
   :: d_step {
-       newest == 0 && SUB(MEMBERS, heard) && KEPT_RECEIPTS && restored == 0;
+       newest == 0 && SUB(MEMBERS, heard) && REMEMBERED && restored == 0;
        CHECK(comes_back, MAY_STAND(0) || MAY_STAND(1))
      }
 #endif

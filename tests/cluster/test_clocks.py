@@ -14,6 +14,8 @@ from pairs import attach, confirm, stale
 
 HOUR = 3600
 HOLD = 1800
+# By default, a shard whose nodes have all restarted would wait for the spares on the hosts that are gone.
+WITHOUT_SILENT = {"restart_without_silent": "yes", "restart_wait": "100ms"}
 
 
 class Clocks:
@@ -265,7 +267,7 @@ def test_three_wrong_hosts_and_two_right_ones_restart_before_the_rest(with_clock
 
 
 def test_a_clock_that_is_ahead_and_a_dead_host_do_not_stop_a_restart(with_clocks):
-    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd")
+    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd", **WITHOUT_SILENT)
     check = hold(cluster, "a")
     copies = cluster.copies()
     cluster.kill()
@@ -300,7 +302,7 @@ def test_three_slow_hosts_and_two_right_ones_restart_before_the_rest(with_clocks
 
 
 def test_one_wrong_clock_ends_no_failover_while_half_of_the_hosts_are_gone(with_clocks):
-    cluster, clocks = with_clocks(shards=1, spares=3, racks="abcdef")
+    cluster, clocks = with_clocks(shards=1, spares=3, racks="abcdef", **WITHOUT_SILENT)
     check = hold(cluster, "a")
     copies = cluster.copies()
     cluster.kill()
@@ -404,7 +406,7 @@ def reboot(nodes):
 
 def leave_one_host(with_clocks):
     """Host a has every shard and most voters, and the other two have failed."""
-    cluster, clocks = with_clocks(shards=3, replicas=0, racks="aaa")
+    cluster, clocks = with_clocks(shards=3, replicas=0, racks="aaa", **WITHOUT_SILENT)
     last, others = list(cluster.nodes), [cluster.add_node(rack) for rack in "bc"]
     wait_until(lambda: all(len(node.admin("STATUS")["nodes"]) == 5 for node in cluster.nodes), "the news")
     check = hold(cluster, "a")
@@ -538,7 +540,7 @@ def test_a_recovery_on_a_host_with_a_wrong_clock_keeps_the_time(with_clocks):
 
 
 def test_hosts_that_restart_and_disagree_serve_keys_with_no_deadline(with_clocks):
-    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd")
+    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd", **WITHOUT_SILENT)
     check = hold(cluster, "a")
     assert cluster.call("SET", "plain", "kept") == "OK"
     copies = cluster.copies()

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import Error, wait_until
+from test_sealed_folders import assert_refused
 
 SHARDS = range(3)
 
@@ -80,13 +81,21 @@ def test_a_clean_stop_of_every_node_needs_no_operator(make_cluster, replicas, ac
     assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
 
 
-def test_after_a_kill_of_every_node_a_lost_replica_needs_no_operator(make_cluster):
-    cluster = make_cluster()
+@pytest.mark.parametrize("without_silent", ["yes", "no"])
+def test_a_kill_of_every_node_is_like_a_power_cut_if_a_replica_is_lost(make_cluster, without_silent):
+    """The hosts hold just what they would if their disks had run elsewhere, and were then put back."""
+    cluster = make_cluster(restart_without_silent=without_silent, restart_wait="1s", hold_time="10ms")
     keys = [cluster.key(shard) for shard in SHARDS]
     set_all(cluster, keys, "kept")
     lost = [cluster.replicas(shard)[0] for shard in SHARDS]
+    for node in cluster.nodes:  # So that none lives to drop another.
+        node.pause()
     cluster.kill()
-    cluster.start([node for node in cluster.nodes if node not in lost])
+    back = [node for node in cluster.nodes if node not in lost]
+    cluster.start(back)
+    if without_silent == "no":
+        assert_refused(back, keys, "whose log may be later")
+        cluster.start(lost)
     assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
 
 

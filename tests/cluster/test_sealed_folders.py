@@ -245,3 +245,47 @@ def test_a_folder_that_was_copied_before_its_first_beat_is_known_as_a_copy(make_
     wait_until(lambda: "copied, moved or put back" in node.log(), "the node to doubt its folder")
     cluster.create(1, 0)
     set_all(cluster, ["key"], "kept")
+
+
+def test_receipts_do_not_vouch_for_snapshots_that_return_to_their_hosts(make_cluster):
+    """Two folders are only renamed while copies of them run, so they are what snapshots would give."""
+    cluster = make_cluster(shards=1, restart_wait="100ms", hold_time="10ms")
+    set_all(cluster, ["key"], "old")
+    wait_for_beats(cluster)
+    *older, intact = cluster.copies()
+    for node in cluster.nodes:  # So that none lives to drop another.
+        node.pause()
+    cluster.kill()
+    first_hosts = shutil.move(cluster.ring_folder, f"{cluster.ring_folder}-first")
+    snapshots = [node.dir.rename(f"{node.dir}-snapshot") for node in older]
+    for node, snapshot in zip(older, snapshots, strict=True):
+        shutil.copytree(snapshot, node.dir)
+    cluster.start()
+    set_all(cluster, ["key"], "new")
+    cluster.wait_healthy()
+    cut_power(cluster)
+
+    for node, snapshot in zip(older, snapshots, strict=True):
+        shutil.rmtree(node.dir)
+        snapshot.rename(node.dir)
+    shutil.rmtree(cluster.ring_folder)
+    shutil.move(first_hosts, cluster.ring_folder)
+    cluster.start(older)
+    assert_refused(older, ["key"], f"write; start {intact.id[:8]}")
+
+
+@pytest.mark.parametrize("restarted", ["primary", "replica"])
+def test_a_copy_that_runs_on_needs_no_dead_node_when_the_third_is_killed(make_cluster, restarted):
+    cluster = make_cluster(shards=1)
+    set_all(cluster, ["key"], "kept")
+    primary, replica, dead = cluster.copies()
+    dead.kill()
+    wait_until(lambda: dead not in cluster.copies(), "the dead node to be dropped")
+    set_all(cluster, ["other"], "kept")
+    (primary if restarted == "primary" else replica).restart()
+    wait_until(
+        lambda: primary.call("SET", "other", 1) == "OK" or replica.call("SET", "other", 1) == "OK",
+        "a write",
+        timeout=15,
+    )
+    assert cluster.call("GET", "key") == "kept"

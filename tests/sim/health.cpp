@@ -95,7 +95,7 @@ bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seate
   }
   const std::size_t majority = seats.size() / 2 + 1;
   const bool with_margin = sound >= std::min(seats.size(), majority + world.due_margin(seats));
-  if (receipts >= majority && (any_seated || with_margin)) return true;
+  if (receipts >= majority && (any_seated || with_margin) && world.each_shard_runs()) return true;
 
   std::size_t copies = 0;
   std::size_t heard = 0;

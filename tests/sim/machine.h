@@ -27,6 +27,11 @@ struct Folder {
   Folder copy() const { return {id, agent_files, volume.copy(), seal}; }  // As a snapshot of the disk.
 };
 
+struct HostMemory {
+  Rings rings;
+  std::optional<cluster::Receipt> receipt;
+};
+
 struct Machine {
   NodeNumber number = 0;
   Address address;

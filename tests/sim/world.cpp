@@ -161,6 +161,16 @@ void World::cut_power(NodeNumber node, bool rings_left) {
   records.lost_power(node);
 }
 
+HostMemory World::change_host(NodeNumber node, HostMemory memory) {
+  Machine& machine = machines_[node];
+  stage.trace(Detail::kSteps, node, "* has its disk moved to another host");
+  HostMemory left{std::exchange(machine.rings, std::move(memory.rings)), machine.receipt};
+  machine.lose_receipt();
+  machine.receipt = memory.receipt;
+  records.lost_power(node);
+  return left;
+}
+
 void World::lose(const Nodes& nodes, Loss loss) {
   stage.trace(Detail::kSteps, nodes.front(), "* is lost with {} others, in way {}", nodes.size() - 1,
               static_cast<int>(loss));

@@ -53,6 +53,8 @@ class World {
   void touch_folder(NodeNumber node);
   void spoil_last_write(NodeNumber node);  // The one block that its backup lacks.
   void put_log_back(NodeNumber node);      // In place, and nothing else.
+  // While it is down: its disk moves to a host with that shared memory. Returns what the former host keeps.
+  HostMemory change_host(NodeNumber node, HostMemory memory = {});
   void move_to_rack(NodeNumber node, unsigned rack) { machines_[node].rack = rack; }  // While it is down.
   void change_address(NodeNumber node);
   void add_seed(NodeNumber node, NodeNumber seed) { machines_[node].further_seed = machines_[seed].address; }
@@ -69,6 +71,7 @@ class World {
   // From the node's next start.
   void set_disk_size(NodeNumber node, std::uint64_t bytes) { machines_[node].folder.volume.capacity = bytes; }
 
+  bool each_shard_runs() const;  // It has an in-sync copy that has not ended.
   unsigned size() const { return static_cast<unsigned>(machines_.size()); }
   const Machine& machine(NodeNumber node) const { return machines_[node]; }
   Process* process(NodeNumber node) const { return machines_[node].process; }

@@ -51,8 +51,15 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
     return machines_[number_of(seat.node)].has_receipt_of(seat.run);
   };
   const cluster::Roll* before = records.before_cold_renewal(map);
-  if (before != nullptr && std::ranges::all_of(before->seats, has_receipt))
+  if (before != nullptr && std::ranges::all_of(before->seats, has_receipt) && each_shard_runs())
     stage.violate("a renewal is cold though every seat has its receipt", fmt::format("roll {}", roll.number));
+}
+
+bool World::each_shard_runs() const {
+  return std::ranges::all_of(records.newest() | std::views::values, [&](const cluster::Record& record) {
+    return record.retired() ||
+           std::ranges::any_of(record.in_sync, [&](const auto& member) { return holder(member) != nullptr; });
+  });
 }
 
 // F3: sound voters hand on every chosen record, unless an earlier renewal has forgotten it.

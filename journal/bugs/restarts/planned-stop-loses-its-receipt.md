@@ -9,7 +9,7 @@
 **What failed.** A voter kept its receipt at every planned stop. That ended the outage, in a story and on real processes, and it was undone, because a model tester then lost a write 3 times of 3.
 All nodes got SIGTERM, their disks were snapshotted, and the disks ran on other hosts. Two snapshots were later put back on the first hosts, whose receipts still matched them, so nobody waited for the intact third node.
 
-**The same loss after `kill -9`** is older, and is open too. The first hosts hold just what they would hold if all three nodes had been killed there and one had not returned, and in that case the shard is promised to serve. So a fix would have to give up that promise.
+**The same loss after `kill -9`** is older, and [has since been fixed](../../decisions/what-a-receipt-proves.md). The first hosts hold just what they would hold if all three nodes had been killed there and one had not returned, and in that case the shard is promised to serve. So the fix gave that up.
 A stale receipt also makes a current folder that has moved away and back count as an older one, which loses nothing.
 
-**Tests.** In `tests/known/bugs/`: `restarted_replica_takes_a_live_primary_down.py` and `receipt_vouches_for_an_old_snapshot_after_a_move.py`.
+**Tests.** In `tests/known/bugs/`: `restarted_replica_takes_a_live_primary_down.py`.

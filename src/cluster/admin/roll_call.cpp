@@ -23,6 +23,7 @@ void RollCall::on(const Sender& from, const PreVoteReply& present) {
   if (present.left_out) left_out_.insert(from.node);
   if (const auto seat = map_.roll().seat_of(from.node); seat && !present.left_out)
     tally_.count(*seat, present.voice, present.receipt, present.standing);
+  if (present.seal.ballot_number != 0) tally_.heed_receipts(false);
   for (const Record& record : present.accepted) keep_latest(accepted_, record);
   if (scope_ == Scope::kEveryone)
     holdings_[from.node] =

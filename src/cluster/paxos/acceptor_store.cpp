@@ -68,8 +68,8 @@ bool AcceptorStore::check_receipt(const Files& files, const TableFile& votes) {
 }
 
 void AcceptorStore::disown_earlier_runs() {
-  const auto covered = std::ranges::find(runs_, receipt_.since);
-  if (covered != runs_.end()) runs_.erase(covered + 1, runs_.end());
+  runs_ = {map_.run};
+  receipt_.since = map_.run;
   map_owed_ = true;
 }
 

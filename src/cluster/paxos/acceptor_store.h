@@ -40,11 +40,11 @@ class AcceptorStore {
   std::optional<Files> take_save() { return std::exchange(save_, std::nullopt); }
 
   bool used_by(RunId run) const { return std::ranges::find(runs_, run) != runs_.end(); }
-  // The folder is sure to hold all that this run, and every later one, has answered (R1).
+  // The folder holds all that this run has answered, and all that later ones have on the same host (R1).
   bool has_receipt_for(RunId run) const {
     return used_by(run) && std::ranges::find(runs_, run) <= std::ranges::find(runs_, receipt_.since);
   }
-  // The folder may be an older one, so it speaks only for this run, and for those that its receipt covers.
+  // The folder may be an older one, so it speaks only for this run, whatever its receipt says.
   void disown_earlier_runs();
   Standing standing() const { return standing_; }  // Of the tables of the runs that have used the folder.
   void set_standing(Standing standing) { standing_ = standing; }

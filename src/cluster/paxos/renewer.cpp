@@ -20,6 +20,7 @@ void Renewer::enter(Step step) {
   step_began_ = timers_.now();
   reported_ = 0;
   tally_ = Tally(map_.roll());
+  answered_.clear();
   timer_.start(timers_.now(), timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
@@ -28,11 +29,12 @@ bool Renewer::count(const Sender& from, const auto& answer) {
   if (roll.number != roll_ || from.roll != roll_) return false;
   const auto seat = roll.seat_of(from.node);
   // It is asked again, and by then may know what its folder is worth (F3).
-  const bool unjudged =
-      answer.voice == Tally::Voice::kRestarted && !answer.receipt && answer.standing == Standing::kUnjudged;
+  const bool unjudged = answer.voice == Tally::Voice::kRestarted && answer.standing == Standing::kUnjudged;
   if (!seat || unjudged) return false;
   tally_.count(*seat, answer.voice, answer.receipt, answer.standing);
-  return answer.voice != Tally::Voice::kNone;
+  if (answer.voice == Tally::Voice::kNone) return false;
+  answered_.insert(from.run);
+  return true;
 }
 
 // The new roll must be able to act, or sealing the old one would only do harm. Nor may its cold start depend
@@ -64,15 +66,31 @@ void Renewer::on(const Sender& from, const PreVoteReply& present) {
   witnesses_.on(from, present);
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
   count(from, present);
+  if (from.roll == roll_) rivals_.note(present.seal);
   scheduler_.allow_for(present.election_ms * 1ms);
   if (std::ranges::binary_search(wanted_, Seat{from.node, from.run})) present_.insert(from.node);
   ballot_.ballot_number = std::max(ballot_.ballot_number, present.seal.ballot_number);
 }
 
+bool Renewer::is_warm() const {
+  return (tally_.majority() || witnesses_.is_fresh() || QUORATE_BROKEN("F3_receipt")) &&
+         forgets_nothing(map_, tally_, witnesses_.present(), accepted_);
+}
+
+// A cold renewal makes shards wait for silent nodes, so the first voters to answer must not decide on one.
+bool Renewer::may_yet_be_warm() {
+  if (step_ == Step::kClaiming) return false;
+  if (is_warm()) return cold_at_ = kNever, false;
+  if (tally_.total() < map_.roll().majority()) return false;
+  cold_at_ = std::min(cold_at_, timers_.now() + timing_.wait_for_warm());
+  const bool receipts_may_do = tally_.may_get_receipts() && each_shard_runs(map_);
+  if (receipts_may_do && tally_.has_receipts()) witnesses_.ask_afresh();
+  return (receipts_may_do || most_seats_run(map_)) && !timers_.reached_or_wake(cold_at_);
+}
+
 void Renewer::seal() {
   ballot_ = {ballot_.ballot_number + 1, map_.run};
   top_ballot_number_ = 0;
-  accepted_.clear();
   claim_.reset();
   enter(Step::kSealing);
 }
@@ -103,7 +121,7 @@ Renewal Renewer::merged_renewal() const {
                   .floors = epochs_above_floors(map_),
                   .level = map_.common_level()};
   renewal.sound = tally_.is_sound() || QUORATE_BROKEN("F3_sound");
-  if (!tally_.remembers()) start_afresh(renewal);
+  if (!is_warm()) start_afresh(renewal);
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
   }
@@ -143,8 +161,10 @@ void Renewer::on(const Sender& from, const RenewalAccepted& accepted) {
 }
 
 void Renewer::advance() {
-  if (!may_renew(map_, tally_, witnesses_.present())) {
-    if (tally_.enough_folders()) witnesses_.repeat();
+  tally_.heed_receipts(rivals_.are_among(answered_));
+  if (may_yet_be_warm()) return;
+  if (!may_renew(map_, tally_, witnesses_.present(), accepted_)) {
+    if (tally_.enough_folders() || tally_.has_receipts()) witnesses_.repeat();
   } else if (step_ == Step::kClaiming) {
     finish();
   } else if (step_ == Step::kSealing) {
@@ -182,6 +202,7 @@ void Renewer::finish() {
 void Renewer::on(const Sender& from, const RenewalReject& outbid) {
   if (step_ < Step::kSealing || from.roll != roll_ || outbid.seal <= ballot_) return;
   QUORATE_PROBE("renewal_outbid");
+  rivals_.note(outbid.seal);
   step_ = Step::kIdle;
   scheduler_.give_way(jittered(random_, timing_.renewal_stagger));
 }
@@ -227,9 +248,13 @@ void Renewer::turn() {
   const std::uint64_t roll = map_.roll().number;
   if (std::exchange(roll_, roll) != roll) {
     step_ = Step::kIdle;
+    ballot_ = {};  // RivalDrivers counts a roll's seals from one.
+    rivals_ = {};
+    cold_at_ = kNever;
     scheduler_.forget_need();
   }
   const RenewalBallot seal = store_.table().seal;
+  rivals_.note(seal);
   if (std::exchange(seal_seen_, seal) != seal && seal.driver != map_.run) give_way(timing_.renewal_stagger);
   if (step_ != Step::kIdle) advance();
   // No quorum is in reach. The first ranks go on trying; the rest would only add noise.
@@ -239,6 +264,7 @@ void Renewer::turn() {
     wanted_ = std::move(*wanted);
     nonce_ = random_.nonzero();
     present_.clear();
+    accepted_.clear();
     witnesses_.begin();
     enter(Step::kPreVote);
   }

@@ -9,6 +9,7 @@
 #include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_store.h"
 #include "cluster/paxos/renewal_scheduler.h"
+#include "cluster/paxos/rival_drivers.h"
 #include "cluster/paxos/witness_call.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
@@ -48,6 +49,8 @@ class Renewer {
   bool count(const Sender& from, const auto& answer);
   bool wanted_roll_is_viable() const;
   bool awaits_silent_seats();
+  bool is_warm() const;
+  bool may_yet_be_warm();
   Renewal merged_renewal() const;
   void start_afresh(Renewal& renewal) const;
   void advance();
@@ -71,6 +74,8 @@ class Renewer {
   RenewalScheduler scheduler_{map_, timing_, timers_, store_, detector_};
   WitnessCall witnesses_{map_, timing_, timers_, random_, outbox_, learner_};
   RenewalBallot seal_seen_;
+  RivalDrivers rivals_;
+  Instant cold_at_ = kNever;  // Until then it tries for a renewal that is not cold.
 
   std::vector<Seat> wanted_;
   Step step_ = Step::kIdle;
@@ -78,6 +83,7 @@ class Renewer {
   std::uint64_t nonce_ = 0;
   RenewalBallot ballot_;
   Tally tally_;
+  std::set<RunId> answered_;  // The runs in the tally.
   std::size_t reported_ = 0;  // The tally at the last repeat.
   Backoff timer_;
   Instant step_began_{};

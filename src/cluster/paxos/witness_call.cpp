@@ -12,7 +12,20 @@ std::vector<Epoch> epochs_above_floors(const Map& map) {
 
 void WitnessCall::begin() {
   timer_.start(timers_.now(), timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
-  if (std::exchange(roll_, map_.roll().number) == map_.roll().number) return;
+  fresh_ = false;
+  if (std::exchange(roll_, map_.roll().number) != map_.roll().number) forget_answers();
+}
+
+void WitnessCall::ask_afresh() {
+  if (!fresh_) {
+    begin();
+    forget_answers();
+    fresh_ = true;
+  }
+  repeat();
+}
+
+void WitnessCall::forget_answers() {
   nonce_ = random_.nonzero();
   present_.clear();
 }

@@ -20,10 +20,15 @@ class WitnessCall {
 
   void begin();   // Those who have answered for this roll need not do so again.
   void repeat();  // Call it in each turn while witnesses are wanted.
+  // The same, but only answers since begin() count. An earlier one does not show that a copy still runs.
+  void ask_afresh();
+  bool is_fresh() const { return fresh_; }
   void on(const Sender& from, const PreVoteReply& reply);
   const std::set<NodeId>& present() const { return present_; }
 
  private:
+  void forget_answers();
+
   const LocalMap& map_;
   const Timing& timing_;
   Timers& timers_;
@@ -33,6 +38,7 @@ class WitnessCall {
   std::uint64_t roll_ = 0;
   std::uint64_t nonce_ = 0;
   Backoff timer_;
+  bool fresh_ = false;
   std::set<NodeId> present_;
 };
 

@@ -32,13 +32,16 @@ bool Tally::majority() const {
   return at_least(Voice::kSeated) > voices_.size() / 2;
 }
 
-bool Tally::remembers() const { return std::cmp_greater(2 * std::ranges::count(sure_, true), sure_.size()); }
+bool Tally::has_receipts() const {
+  return receipts_count_ && std::cmp_greater(2 * std::ranges::count(sure_, true), sure_.size());
+}
+
+bool Tally::may_get_receipts() const {
+  return 2 * (std::ranges::count(sure_, true) + sure_.size() - total()) > sure_.size();
+}
 
 bool Tally::is_sound() const {
-  std::size_t sound = 0;
-  for (std::size_t seat = 0; seat < sure_.size(); ++seat)
-    sound += sure_[seat] || cluster::is_sound(standings_[seat]);
-  return 2 * sound > sure_.size();
+  return std::cmp_greater(2 * std::ranges::count_if(standings_, cluster::is_sound), standings_.size());
 }
 
 bool Tally::is_trusted() const {

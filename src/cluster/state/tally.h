@@ -35,16 +35,18 @@ class Tally {
 
   void count(std::size_t seat, Voice voice = Voice::kSeated, bool receipt = false,
              Standing standing = Standing::kUnsealed);
-  void count(const SeatSet& seats);  // As seated runs.
+  void count(const SeatSet& seats);                              // As seated runs.
+  void heed_receipts(bool heeded) { receipts_count_ = heeded; }  // See RivalDrivers.
   bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
   std::size_t total() const { return at_least(Voice::kDoubtful); }
   std::size_t seated() const { return at_least(Voice::kSeated); }
-  bool majority() const;         // Of seated runs.
-  bool remembers() const;        // A majority are seated runs, or have receipts for their tables (R1).
-  bool enough_folders() const;   // A majority and the margin answer, whatever their folders are worth.
-  bool has_cold_quorum() const;  // S13.
-  bool is_sound() const;         // A majority are sure, or have sound folders, so nothing is forgotten (F3).
-  bool is_trusted() const;       // A majority are seated runs, or have trusted folders (F4).
+  bool majority() const;          // Of seated runs.
+  bool has_receipts() const;      // A majority are seated runs, or have receipts for their tables (R1).
+  bool may_get_receipts() const;  // The seats that have yet to answer could make it so.
+  bool enough_folders() const;    // A majority and the margin answer, whatever their folders are worth.
+  bool has_cold_quorum() const;   // S13.
+  bool is_sound() const;          // A majority are seated runs, or have sound folders (F3).
+  bool is_trusted() const;        // A majority are seated runs, or have trusted folders (F4).
   bool will_be_trusted(std::size_t seat) const { return standings_[seat] == Standing::kSound; }
   std::vector<NodeId> voters(const Roll& roll) const;
 
@@ -55,6 +57,7 @@ class Tally {
   std::vector<bool> sure_;
   std::vector<Standing> standings_;  // Of the later runs that speak for their seats.
   unsigned margin_ = 0;
+  bool receipts_count_ = true;
 };
 
 }  // namespace quorate::cluster

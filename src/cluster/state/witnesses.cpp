@@ -1,5 +1,7 @@
 #include "cluster/state/witnesses.h"
 
+#include <utility>
+
 #include "base/testing.h"
 
 namespace quorate::cluster {
@@ -14,6 +16,11 @@ struct Attendance {
   bool every_node = false;   // Spares too, since one may have replaced a copy in a forgotten record.
 };
 
+bool is_running(const Map& map, const Member& member, const std::set<NodeId>& present) {
+  const NodeEntry* entry = map.node(member.node);
+  return entry && present.contains(entry->id) && map.has_heard(*entry) && entry->copy == member.copy;
+}
+
 Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
   std::set<std::string> births;  // A node that was born at an address speaks for the folder that was there.
   for (const NodeId& id : present) {
@@ -26,20 +33,14 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
   });
   for (const Record& record : map.active_records()) {
     std::size_t heard = 0;
-    bool live = false;
     for (const Member& member : record.in_sync) {
       const NodeEntry* entry = map.node(member.node);
       if (!entry) continue;
-      if (!present.contains(entry->id)) {
-        heard += births.contains(entry->address.text());
-      } else if (map.has_heard(*entry)) {
-        ++heard;
-        live |= entry->copy == member.copy;
-      }
+      heard += present.contains(entry->id) ? map.has_heard(*entry) : births.contains(entry->address.text());
+      attendance.any_live |= is_running(map, member, present);
     }
     attendance.copies += record.in_sync.size();
     attendance.heard += heard;
-    attendance.any_live |= live;
     attendance.whole_shard |=
         heard == record.in_sync.size() && heard >= map.min_copies() && !record.slots.empty();
   }
@@ -57,10 +58,40 @@ bool all_in_reach_answer(const Map& map, const Tally& voters, const std::set<Nod
 
 }  // namespace
 
-bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& present) {
+bool most_seats_run(const Map& map) {
+  const auto runs = [&](const Seat& seat) {
+    const NodeEntry* entry = map.node(seat.node);
+    return entry && entry->alive() && entry->run == seat.run;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(map.roll().seats, runs), map.roll().majority());
+}
+
+bool each_shard_runs(const Map& map) {
+  return std::ranges::all_of(map.active_records(),
+                             [&](const Record& record) { return map.live_copies(record) > 0; });
+}
+
+bool forgets_nothing(const Map& map, const Tally& voters, const std::set<NodeId>& present,
+                     const std::map<ShardId, Record>& accepted) {
+  if (voters.majority() || (voters.has_receipts() && QUORATE_BROKEN("F3_receipt"))) return true;
+  const auto runs = [&](const Member& member) {
+    return !map.gone(member) && is_running(map, member, present);
+  };
+  const auto is_watched = [&](const Record& record) {
+    return record.epoch < map.epoch(record.shard()) || record.retired() ||
+           std::ranges::any_of(record.in_sync, runs);
+  };
+  return voters.has_receipts() && std::ranges::all_of(map.active_records(), is_watched) &&
+         std::ranges::all_of(map.roll().pending, is_watched) &&
+         std::ranges::all_of(accepted | std::views::values, is_watched);
+}
+
+bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& present,
+               const std::map<ShardId, Record>& accepted) {
   if (voters.majority() || voters.is_trusted()) return true;
   // With no seated run, the margin keeps a few nodes that a recovery left out from starting by themselves.
-  if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
+  if (forgets_nothing(map, voters, present, accepted) && (voters.seated() > 0 || voters.has_cold_quorum()))
+    return true;
   if (!voters.enough_folders()) return false;
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
   const auto [copies, heard, any_live, whole_shard, every_node] = attendance_of(map, present);

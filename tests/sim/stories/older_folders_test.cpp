@@ -188,7 +188,7 @@ void a_short_shard_comes_back_before_its_missing_copy() {
 }
 
 // With the two older voters, the rack that missed its eviction makes most of the copies.
-void a_rack_that_was_cut_off_meets_two_older_voters() {
+void a_rack_that_was_cut_off_meets_two_older_voters(bool power_fails) {
   Story story({.racks = 3});
   const Nodes away = story.rack(2), others = story.all_but(away);
   Nodes older = voters(story);
@@ -196,7 +196,7 @@ void a_rack_that_was_cut_off_meets_two_older_voters() {
   copy_folders(story);
   story.lose(away, Loss::kPartition);
   story.run_for(15s);
-  for (const NodeNumber node : others) story.cut_power(node);
+  story.lose(others, power_fails ? Loss::kPowerCut : Loss::kKill);
   for (const NodeNumber node : older) story.damage(node, Damage::kOlder);
   story.regain(away, Loss::kPartition);
   start_nodes(story, older);
@@ -470,9 +470,34 @@ FOLDER_STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain
   story.run_for(2s);
   const NodeNumber lost = story.candidate(0);
   ASSERT_FALSE(story.process(lost)->agent().stats().seated);
-  stop_and_put_back(story, {}, false);
+  story.lose(story.copies(0), Loss::kKill);
   start_nodes(story, story.all_but({lost}));
   EXPECT_LT(story.outage(), 15);
+}
+
+// Their hosts hold just what they would if the disks had run elsewhere, and snapshots were then put back.
+FOLDER_STORY(OlderFolders, AfterEveryNodeIsKilledOnlyTheShardOfASilentNodeWaits) {
+  Story story({});
+  const NodeNumber lost = story.candidate(0);
+  stop_and_put_back(story, {}, false);
+  start_nodes(story, story.all_but({lost}));
+  EXPECT_LT(story.outage(SlotSet::all() - story.record(0).slots), 15);
+  story.run_for(25s);
+  for (const NodeNumber node : story.all_but({lost})) EXPECT_NE(story.read(node, 0), Outcome::kDone);
+  story.start(lost);
+  EXPECT_LT(story.outage(), 2);
+}
+
+FOLDER_STORY(OlderFolders, ARackThatRunsOnVouchesForOneThatRestartsBesideADeadOne) {
+  Story story({.racks = 3});
+  story.lose(story.rack(0), Loss::kKill);
+  story.lose(story.rack(1), Loss::kKill);
+  story.regain(story.rack(1), Loss::kKill);
+  EXPECT_LT(story.outage(), 5);
+}
+
+FOLDER_STORY(OlderFolders, VotersThatForgetADroppedReplicaAreExposedByTheirReceipts) {
+  the_voters_forget_that_a_stopped_replica_was_dropped(false);
 }
 
 FOLDER_STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {

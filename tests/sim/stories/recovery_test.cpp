@@ -354,7 +354,8 @@ STORY(Recovery, ARecoveredClusterComesBackFromACleanStop) {
       for (const NodeNumber node : kept) story.process(node)->stop(true);
       story.run_for(10s);
       for (const NodeNumber node : kept) story.start(node);
-      story.run_for(10s);
+      // As after a power cut, since the nodes that were left out have not been forgotten.
+      story.run_for(story.plan.cluster.restart_wait + 10s);
       for (unsigned shard = 0; shard < 3; ++shard)
         EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
     }

@@ -183,13 +183,16 @@ void votes_for_an_earlier_run_arrive_late() {
 void the_voters_die_before_they_have_synced() {
   Story story({});
   const Nodes copies = story.copies(0);
-  for (const unsigned shard : {1, 2}) story.process(story.primary(shard))->pause(Process::Part::kDisk);
+  const Nodes voters{story.primary(1), story.primary(2)};
   story.network.impair(story.all(), story.all(), {Story::kinds<PreVote>()});
-  story.kill(copies[0]);
-  story.run_for(300ms);
-  for (const NodeNumber node : story.all()) story.kill(node);
-  story.network.mend_all();
-  for (const NodeNumber node : story.all_but({copies[1], copies[2]})) story.start(node);
+  // A copy of each shard runs on, or the next renewal would be cold, and the logs would be compared (R1).
+  story.lose({copies[0]}, Loss::kPartition);
+  story.run_for(350ms);
+  for (const NodeNumber voter : voters) story.process(voter)->pause(Process::Part::kDisk);
+  story.lose(story.all_but({voters[0], voters[1], copies[0], copies[1], copies[2]}), Loss::kPartition);
+  story.run_for(200ms);
+  story.lose({voters[0], voters[1], copies[1], copies[2]}, Loss::kKill);
+  story.regain(voters, Loss::kKill);
   story.run_for(5s);
   story.heal();
 }
@@ -586,6 +589,7 @@ const std::map<std::string, Telling> kStories{
     {"F2_runs", {a_snapshot_counts_past_the_beat_of_a_silent_keeper, kLostWrite}},
     {"F4_silent", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(false); }, kLostWrite}},
     {"F4_dropped", {[] { two_snapshots_meet_an_intact_copy_that_is_slow(true); }, kLostWrite}},
+    {"F3_receipt", {snapshots_return_to_the_hosts_that_their_disks_left, kLostWrite}},
     {"F5_spares", {snapshots_are_from_before_a_spare_joined, kLostWrite}},
     {"F6_stops", {an_intact_copy_returns_to_a_shard_that_went_back, "older folders answer"}},
     {"F4_proved", {only_dropped_copies_come_back, kLostWrite}},
@@ -593,13 +597,13 @@ const std::map<std::string, Telling> kStories{
     {"F4_two", {one_disk_is_put_back_unseen_and_comes_back_alone, kLostWrite}},
     {"F4_unsynced", {unsynced_logs_lose_power_and_a_machine, kLostWrite}},
 
-    {"R1_receipt", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(false); }, kLostWrite}},
+    {"R1_receipt", {[] { a_rack_that_was_cut_off_meets_two_older_voters(false); }, kForked}},
     {"R2_witnesses", {the_primaries_come_back_first_from_a_clean_stop, "older folders vote"}},
     {"R2_number", {two_cold_starts_begin_from_one_roll, "two rolls of one number"}},
     {"R3_alone", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(true); }, kLostWrite}},
     {"R3_outsiders", {a_short_shard_comes_back_before_its_missing_copy, "older folders answer"}},
     {"R3_slots", {a_shard_is_added_after_the_folders_are_copied, "two shards serve one slot"}},
-    {"R5_live", {a_rack_that_was_cut_off_meets_two_older_voters, kForked}},
+    {"R5_live", {[] { a_rack_that_was_cut_off_meets_two_older_voters(true); }, kForked}},
     {"R4_set_aside",
      {[] { a_spare_outlives_the_older_folders_of_its_shard(false); }, "committed data is overwritten"}},
     {"R4_skim",

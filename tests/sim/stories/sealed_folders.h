@@ -9,6 +9,7 @@ void a_shards_disks_are_put_back(unsigned lives_alone, bool answers_are_late);
 void a_copy_that_was_dropped_meets_copies_of_its_mates();
 void one_disk_is_put_back_unseen_and_comes_back_alone();
 void two_snapshots_meet_an_intact_copy_that_is_slow(bool was_dropped);
+void snapshots_return_to_the_hosts_that_their_disks_left();
 void a_snapshot_counts_past_the_beat_of_a_silent_keeper();
 void only_dropped_copies_come_back();
 void a_snapshot_is_from_before_its_keepers_joined();

@@ -159,6 +159,31 @@ void two_snapshots_meet_an_intact_copy_that_is_slow(bool was_dropped) {
   story.heal();
 }
 
+// Those hosts still have the receipts and the rings that match the snapshots.
+void snapshots_return_to_the_hosts_that_their_disks_left() {
+  Story story(impatient({.shards = 1, .folders = Folders::kImages}, false));
+  const Nodes older = story.all_but({story.candidate(0)});
+  story.run_for(3s);
+  story.lose(story.all(), Loss::kKill);
+  take_backups(story, older);
+  std::map<NodeNumber, HostMemory> first_hosts;
+  for (const NodeNumber node : story.all()) first_hosts[node] = story.change_host(node);
+  story.heal();
+  story.run_for(3s);
+  power_off(story, story.all());
+  restore_backups(story, older);
+  story.records.voters_may_forget();
+  for (const NodeNumber node : older) story.change_host(node, std::move(first_hosts[node]));
+  power_on(story, older);
+  story.run_for(4 * kShortWait);
+  for (const NodeNumber node : older) story.read(node, 0);
+  EXPECT_THAT(ask(story, older[0], "STATUS").text, testing::HasSubstr("write; start "));
+  power_on(story, story.all());
+  story.run_for(kShortWait);
+  recover(story, older[0]);  // The intact log has no second beside it.
+  story.heal();
+}
+
 void a_snapshot_counts_past_the_beat_of_a_silent_keeper() {
   Story story({.replicas = 0, .folders = Folders::kImages});
   const NodeNumber only = story.primary(0), keeper = story.primary(2);

@@ -194,13 +194,19 @@ void a_silent_primary_drops_a_copy_as_that_is_told_to_recover() {
 }
 
 void the_side_that_was_left_out_restarts_alone() {
-  Story story({.shards = 5, .spares = 3, .racks = 5});
+  // By default that side would also wait for the silent rack, whether or not it remembered its bar.
+  Story story({.shards = 5,
+               .spares = 3,
+               .racks = 5,
+               .cluster = {.restart_wait = 1s, .restart_without_silent = true}});
   const Nodes kept = recover_falsely(story, [](NodeNumber) { return true; }), away = story.all_but(kept);
   story.network.impair(kept, away, {});
   story.lose(away, Loss::kKill);
   for (const NodeNumber node : away) story.start(node);
   story.run_for(10s);
-  expect_one_side(story);
+  for (const NodeNumber node : away) {
+    if (story.process(node)->data().replica().leading()) throw Violation{kTwoSides, "a barred node leads"};
+  }
 }
 
 void a_side_is_recovered_twice_and_reboots_before_another_is_recovered() {
