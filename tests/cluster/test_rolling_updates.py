@@ -176,3 +176,11 @@ def test_an_only_copy_waits_though_its_spare_has_just_been_forgotten(make_cluste
     spare.wipe()
     spare.start()
     assert only.wait_down() == 0 and cluster.call("GET", key) == "kept"
+
+
+def test_wait_returns_only_once_any_rack_may_be_lost_again(make_cluster):
+    cluster = make_cluster(shards=3, racks=3)
+    for rack in sorted({node.rack for node in cluster.nodes}) * 2:
+        restart_together(cluster, cluster.rack(rack))
+        spots = cluster.rack(rack)[-1].admin("STATUS")["weak_spots"]
+        assert not [spot for spot in spots if spot["holds_majority"]]

@@ -39,8 +39,15 @@ std::string Readiness::shortage() const {
   // A seat stays with a node that is gone if no other can take it.
   const Roll& roll = map_.roll();
   const std::size_t able = able_voters(map_);
-  if (able == roll.seats.size() || (able >= roll.majority() && wanted_seats(map_) == roll.seats)) return {};
-  return fmt::format("{} of {} voters are seated and live", able, roll.seats.size());
+  const std::vector<Seat> wanted = wanted_seats(map_);
+  if (able < roll.seats.size() && (able < roll.majority() || wanted != roll.seats))
+    return fmt::format("{} of {} voters are seated and live", able, roll.seats.size());
+  // While this node's rack was away, the others took its seats. It can get one back only after its first
+  // save.
+  if (!map_.self().can_vote && !store_.failing()) return "cannot vote yet";
+  if (spreads_further(map_, wanted) && !QUORATE_BROKEN("U1_spread"))
+    return "the voters have yet to be spread over the hosts, racks and zones again";
+  return {};
 }
 
 // These would declare this node FAIL, or replicate with it. A copy that has just died does not answer either.

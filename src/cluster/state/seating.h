@@ -12,6 +12,10 @@ namespace quorate::cluster {
 // Sorted, and stable: the roll's own seats win ties.
 std::vector<Seat> wanted_seats(const Map& map);
 
+// One host, rack or zone holds too many of the roll's seats for a majority to outlive it, and would not hold
+// so many of these.
+bool spreads_further(const Map& map, const std::vector<Seat>& seats);
+
 // A tenth of the seats, or the most on one host, and at least one (S13).
 unsigned cold_margin(const Map& map, const std::vector<Seat>& seats);
 

@@ -4,6 +4,7 @@
 namespace quorate::sim {
 
 void emptied_nodes_are_replaced_as_soon_as_each_is_ready();
+void a_rack_is_lost_as_soon_as_the_one_before_it_is_ready();
 void a_spare_starts_before_a_dead_copy_is_missed();
 void a_needed_copy_gets_sigterm();
 void a_needed_voter_gets_sigterm();

@@ -385,4 +385,22 @@ void a_node_that_missed_a_drain_is_asked_to_end_it() {
   story.heal();
 }
 
+void a_rack_is_lost_as_soon_as_the_one_before_it_is_ready() {
+  for (unsigned rack = 0; rack < 3; ++rack) {
+    Story story({.racks = 3});
+    const Nodes restarted = story.rack(rack);
+    send_sigterm(story, restarted);
+    all_exit(story, restarted, 30s);
+    story.run_for(3s);
+    for (const NodeNumber node : restarted) story.start(node);
+    for (const NodeNumber node : restarted) EXPECT_TRUE(becomes_ready(story, node));
+    const auto seats_in = [&](unsigned other) {
+      return std::ranges::count_if(
+          story.rack(other), [&](NodeNumber node) { return story.process(node)->agent().stats().seated; });
+    };
+    story.lose(story.rack(std::ranges::max({0U, 1U, 2U}, {}, seats_in)), Loss::kKill);
+    demand_writes(story);
+  }
+}
+
 }  // namespace quorate::sim

@@ -642,6 +642,7 @@ const std::map<std::string, Telling> kStories{
     {"S15_claimed", {a_source_waits_long_for_its_drop, kLostWrite}},
     {"S17_obeyed", {a_copy_is_called_back_before_it_has_left, "an in-sync copy discards its data"}},
     {"U1_all_copies", {emptied_nodes_are_replaced_as_soon_as_each_is_ready, "a rolling update stops writes"}},
+    {"U1_spread", {a_rack_is_lost_as_soon_as_the_one_before_it_is_ready, "a rolling update stops writes"}},
     {"U1_reached", {a_spare_starts_before_a_dead_copy_is_missed, "a node is ready beside a dead copy"}},
     {"U2_stays", {a_needed_copy_gets_sigterm, "a rolling update stops writes"}},
     {"U2_seated", {a_new_copy_gets_sigterm_before_it_is_seated, "two stopping nodes wait for each other"}},
