@@ -6,6 +6,8 @@ import subprocess
 import pytest
 from harness import wait_until
 from harness.network import add_rules, cut, in_group, private_network
+from test_clocks import Clocks
+from test_sealed_folders import cut_power, wait_for_beats
 
 
 @pytest.fixture(autouse=True)
@@ -140,3 +142,39 @@ def test_a_later_recovery_passes_the_epochs_of_a_side_that_was_recovered_twice_a
     first.drop_shared_memory()
     issued += [serve_alone(first), serve_alone(second)]
     assert issued == sorted(set(issued)) and issued[-1] < 2**53
+
+
+def test_a_second_recovery_passes_the_epochs_of_a_restart_with_fast_clocks(make_cluster, folder):
+    cluster = make_cluster(shards=1, spares=1, racks=4, restart_wait="1s", restart_without_silent="yes")
+    clocks = Clocks(cluster, folder)
+
+    def recover_at(node):
+        def epoch():
+            cluster.run(
+                "recover", node.address, "--yes", "--all", "--timeout", 5, *cluster.gone(), check=False
+            )
+            return isinstance(reply := node.call("FENCE", "k"), list) and reply[1]
+
+        return wait_until(epoch, "the node to serve")
+
+    kept = cluster.primary()
+    lost = [node for node in cluster.nodes if node is not kept]
+    cluster.kill(lost)
+    recover_at(kept)
+    for node in lost:
+        node.wipe()
+    cluster.start(lost)
+    cluster.wait_healthy()
+    copies = cluster.copies()
+    (spare,) = (node for node in cluster.nodes if node not in copies)
+    wait_for_beats(cluster)
+    cut_power(cluster)
+    for ahead in (2 * 86400, 0):
+        for node in copies:
+            clocks.set(node.rack, ahead)
+        cluster.start(copies)
+        assert cluster.call("SET", "k", 1) == "OK"
+        _, issued = cluster.call("FENCE", "k")
+        cluster.kill(copies)
+    spare.start()
+    assert recover_at(spare) > issued

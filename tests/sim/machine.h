@@ -60,6 +60,7 @@ struct Machine {
   DiskTrouble disk_trouble = DiskTrouble::kNone;
   bool disk_troubled_this_run = false;
   Duration sync_time{};
+  Duration wall_error{};   // Of its next run's clock.
   Cores* cores = nullptr;  // Null if its threads cost nothing.
 
   Process* process = nullptr;  // Null while it is down.

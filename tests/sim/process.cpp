@@ -47,18 +47,19 @@ Process::Process(World& world, Machine& machine)
                            [this] { snapshot_thread_.wake(); }};
   store_ = std::make_unique<storage::Store>(*mount_, mount_->memory(), world.plan.storage, std::move(signals),
                                             storage::RingId(random.nonzero()));
-  cluster::Boot boot{.id = machine.folder.id,
-                     .address = machine.address,
-                     .host = fmt::format("h{}", machine.host),
-                     .rack = fmt::format("r{}", machine.rack / std::max(world.plan.zones, 1U)),
-                     .seeds = world.seeds_of(machine.number),
-                     .files = machine.folder.agent_files,
-                     .seed = random(),
-                     .unix_us = (world.plan.began + world.stage.now().time_since_epoch()).count(),
-                     .new_id = machine.starts == 1,
-                     .highest_level = machine.highest_level,
-                     .seal = machine.folder.seal,
-                     .zone = machine.zone};
+  cluster::Boot boot{
+      .id = machine.folder.id,
+      .address = machine.address,
+      .host = fmt::format("h{}", machine.host),
+      .rack = fmt::format("r{}", machine.rack / std::max(world.plan.zones, 1U)),
+      .seeds = world.seeds_of(machine.number),
+      .files = machine.folder.agent_files,
+      .seed = random(),
+      .unix_us = (world.plan.began + machine.wall_error + world.stage.now().time_since_epoch()).count(),
+      .new_id = machine.starts == 1,
+      .highest_level = machine.highest_level,
+      .seal = machine.folder.seal,
+      .zone = machine.zone};
   boot.files.receipt = machine.receipt;
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
   if (const std::optional<std::string> state = agent_->first_seal();

@@ -55,6 +55,7 @@ class World {
   void put_log_back(NodeNumber node);      // In place, and nothing else.
   // While it is down: its disk moves to a host with that shared memory. Returns what the former host keeps.
   HostMemory change_host(NodeNumber node, HostMemory memory = {});
+  void set_wall_error(NodeNumber node, Duration error) { machines_[node].wall_error = error; }
   void move_to_rack(NodeNumber node, unsigned rack) { machines_[node].rack = rack; }  // While it is down.
   void change_address(NodeNumber node);
   void add_seed(NodeNumber node, NodeNumber seed) { machines_[node].further_seed = machines_[seed].address; }

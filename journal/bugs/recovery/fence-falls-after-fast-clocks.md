@@ -15,5 +15,5 @@ A model tester showed the rest with clocks that were two days fast. Another show
 
 **Cost.** It needs level 4. Folders from before a recovery stay below that recovery's epochs, as any side that a recovery left out should.
 
-**What remains, as in 0.3.0.** A second recovery can still give lower epochs than a restart with fast clocks that it missed. That restart must pass all earlier ones that its folders may have forgotten, so its number must grow with the clock.
+**What remained until [the nodes counted the time](../../decisions/epochs-by-time-that-has-surely-passed.md).** A second recovery can still give lower epochs than a restart with fast clocks that it missed. That restart must pass all earlier ones that its folders may have forgotten, so its number must grow with the clock.
 A new range for each recovery would not do, since two sides count their recoveries apart, and the later recovery must prevail. So both must follow the one clock, and the recovery cannot know that it was once fast.

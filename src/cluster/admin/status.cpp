@@ -94,6 +94,14 @@ class Report {
     std::size_t live = able_voters(map_);
     if (failed_call_) live = std::min(live, failed_call_->tally().seated());
     can_vote_ = !isolated_ && live >= roll.majority();
+    if (live < roll.majority() && map_.clock_is_beyond_proof) {
+      problem(
+          "roll",
+          "by the hosts' clocks, this cluster has been stopped for far longer than it has run since its last "
+          "recovery. So the roll is renewed only once every node is back with its own folder. If the clocks "
+          "are "
+          "fast, set them right. If they are right and a node is lost, see quorate recover");
+    }
     if (live < roll.majority()) {
       problem("roll",
               fmt::format("{} of {} voters are seated and live, and a ballot needs {}. After a restart the "

@@ -31,6 +31,8 @@ class Learner {
   void learn(const News& news);
   void heard_from(const Header& sender) { map_.note_heard(sender.node, sender.run); }
   void note_starved(const NodeId& node, RunId run, bool starved) { map_.note_starved(node, run, starved); }
+  void note_sure_number(std::uint64_t number) { map_.sure_number = std::max(map_.sure_number, number); }
+  void note_clock(bool is_beyond_proof) { map_.clock_is_beyond_proof = is_beyond_proof; }
 
   void publish(const NodeEntry& self) { map_.overwrite(self); }
   void set_home(std::optional<ShardId> home) { map_.home = home; }

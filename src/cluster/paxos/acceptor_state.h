@@ -42,9 +42,10 @@ struct MapFile {
   std::vector<Record> records;
   Roll roll;
   Goal goal;
-  bool left_out = false;  // This node has heard that a recovery went on without it.
+  bool left_out = false;          // This node has heard that a recovery went on without it.
+  std::uint64_t sure_number = 0;  // As in Map.
 
-  QUORATE_FIELDS(format, generation, runs, cluster, nodes, records, roll, goal, left_out)
+  QUORATE_FIELDS(format, generation, runs, cluster, nodes, records, roll, goal, left_out, sure_number)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const { return format <= kFileFormat && !nodes.empty(); }
 };

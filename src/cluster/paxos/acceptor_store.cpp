@@ -34,6 +34,7 @@ std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
     saved_cluster_ = written_cluster_ = saved->cluster;
     learner_.restore(saved->cluster, saved->records, std::span(saved->nodes).subspan(1), saved->goal,
                      saved->roll);
+    learner_.note_sure_number(saved->sure_number);
     if (saved->left_out && !QUORATE_BROKEN("D2_remember")) learner_.bar(kWhyLeftOut);
   } else {
     own.shard.reset();
@@ -111,7 +112,8 @@ std::string AcceptorStore::encode_map() {
                .cluster = map_.cluster,
                .roll = map_.roll(),
                .goal = map_.goal(),
-               .left_out = map_.left_out()};
+               .left_out = map_.left_out(),
+               .sure_number = map_.sure_number};
   std::ranges::copy(map_.entries(), std::back_inserter(file.nodes));
   std::ranges::copy(map_.records(), std::back_inserter(file.records));
   if (map_.formed()) written_cluster_ = map_.cluster;
@@ -160,6 +162,7 @@ void AcceptorStore::set_failing(bool failing) {
 
 void AcceptorStore::turn() {
   follow_roll();
+  map_owed_ |= sure_time_.turn();
   if (map_.formed() && written_cluster_ != map_.cluster) map_owed_ = true;
   if (learner_.unsaved().useful && map_.formed() && lazy_save_at_ == kNever)
     lazy_save_at_ = timers_.now() + jittered(random_, timing_.lazy_save_after);

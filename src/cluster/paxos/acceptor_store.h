@@ -6,6 +6,7 @@
 
 #include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_state.h"
+#include "cluster/paxos/sure_time.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
@@ -85,6 +86,7 @@ class AcceptorStore {
   Outbox& outbox_;
   Learner& learner_;
   EventLog& log_;
+  SureTime sure_time_{map_, timers_, learner_, log_};
   AcceptorState table_;
   std::vector<RunId> runs_;  // The latest first.
   Receipt receipt_;          // Of the last save.

@@ -64,6 +64,7 @@ bool Renewer::awaits_silent_seats() {
 
 void Renewer::on(const Sender& from, const PreVoteReply& present) {
   witnesses_.on(from, present);
+  learner_.note_sure_number(present.sure_number);
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
   count(from, present);
   if (from.roll == roll_) rivals_.note(present.seal);
@@ -122,6 +123,10 @@ Renewal Renewer::merged_renewal() const {
                   .level = map_.common_level()};
   renewal.sound = tally_.is_sound() || QUORATE_BROKEN("F3_sound");
   if (!is_warm()) start_afresh(renewal);
+  // Level 4 followed the clock at full speed, so the slow clock of a recovered cluster begins here (D6).
+  if (roll.level < kFifthProtocolLevel && renewal.level >= kFifthProtocolLevel &&
+      roll.ballot_number >= kFirstClockNumber)
+    renewal.ballot_number = number_for_cold_renewal(renewal.ballot_number, log_.unix_ms(), random_);
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
   }
@@ -150,7 +155,10 @@ void Renewer::start_afresh(Renewal& renewal) const {
   const std::uint64_t top = renewal.ballot_number;
   if (map_.roll().cold_from == 0 && follows_clock(top) && top < kFirstClockNumber)
     renewal.ballot_number = million_of(top) + kBallotsPerColdStart;
-  renewal.ballot_number = number_after(renewal.ballot_number, log_.unix_ms(), random_);
+  const std::uint64_t from = map_.roll().slow_clock_from();
+  renewal.ballot_number = from != 0
+                              ? number_since_recovery(top, from, map_.sure_number, log_.unix_ms(), random_)
+                              : number_after(renewal.ballot_number, log_.unix_ms(), random_);
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);
@@ -236,7 +244,7 @@ void Renewer::repeat() {
     for (const Seat& seat : wanted_) {
       if (!map_.roll().seat_of(seat.node) && !present_.contains(seat.node)) nodes.push_back(seat.node);
     }
-    outbox_.send(nodes, PreVote{nonce_});
+    outbox_.send(nodes, PreVote{.nonce = nonce_, .sure_number = map_.sure_number});
   } else if (step_ == Step::kSealing) {
     outbox_.ask(nodes, RenewalPrepare{ballot_, epochs_above_floors(map_)}, timer_);
   } else {

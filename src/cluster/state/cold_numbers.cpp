@@ -14,13 +14,14 @@ constexpr std::uint64_t kLongestLead = 100'000;
 constexpr std::uint64_t kStepWithoutClock = 10'000;  // It is under two minutes, so the clock catches up.
 constexpr std::uint64_t kUsualLead = 1000;           // Ten seconds, after a few cold renewals in a row.
 constexpr std::uint64_t kColdRenewalsMissed = 1000;
+constexpr std::uint64_t kSlowerBy = 4;
 
 std::uint64_t clock_number(std::uint64_t unix_ms) {
   return std::clamp(unix_ms / 10, kFirstClockNumber, kLastClockNumber);
 }
 
 constexpr std::uint64_t slowed(std::uint64_t number) {
-  return kFirstSlowNumber + (number - kFirstClockNumber) / 4;
+  return kFirstSlowNumber + (number - kFirstClockNumber) / kSlowerBy;
 }
 static_assert(slowed(kLastClockNumber) + 1'000'000 * 2 * kStepWithoutClock < kFirstClockNumber);
 
@@ -56,6 +57,21 @@ std::uint64_t number_for_recovery(std::uint64_t top, std::uint64_t unix_ms, Rand
   // A clock is wrong, or once was. The other side's numbers lead it too, so only a margin can pass them.
   const std::uint64_t step = follows_clock(top) ? kStepWithoutClock : kBallotsPerColdStart;
   return next + kColdRenewalsMissed * 2 * step;
+}
+
+std::uint64_t slow_number_since(std::uint64_t from, std::uint64_t unix_ms) {
+  const std::uint64_t clock = clock_number(unix_ms);
+  return clock < from ? clock : from + (clock - from) / kSlowerBy;
+}
+
+std::uint64_t number_since_recovery(std::uint64_t top, std::uint64_t from, std::uint64_t sure,
+                                    std::uint64_t unix_ms, Random& random) {
+  if (QUORATE_BROKEN("D6_sure") || QUORATE_BROKEN("D3_cold_by_clock"))
+    return number_for_cold_renewal(top, unix_ms, random);
+  const auto after_top = [&](std::uint64_t step) { return top + step + random.below(step); };
+  const std::uint64_t wanted =
+      is_behind(unix_ms, top, kLongestLead) ? after_top(kStepWithoutClock) : slow_number_since(from, unix_ms);
+  return next_open_number(std::max(after_top(kLeastColdStep), std::min(wanted, sure)));
 }
 
 }  // namespace quorate::cluster

@@ -28,4 +28,10 @@ std::uint64_t number_for_cold_renewal(std::uint64_t top, std::uint64_t unix_ms, 
 std::uint64_t number_for_unproved_renewal(std::uint64_t top, std::uint64_t unix_ms, Random& random);
 std::uint64_t number_for_recovery(std::uint64_t top, std::uint64_t unix_ms, Random& random);
 
+// D6. After a recovery, cold renewals follow a slow clock that begins at `from`, and only as far as `sure`,
+// which the right clock of any later recovery has passed.
+std::uint64_t slow_number_since(std::uint64_t from, std::uint64_t unix_ms);
+std::uint64_t number_since_recovery(std::uint64_t top, std::uint64_t from, std::uint64_t sure,
+                                    std::uint64_t unix_ms, Random& random);
+
 }  // namespace quorate::cluster

@@ -58,6 +58,10 @@ class Map {
   // This node's setting. Its operator vouches that no disk is rolled back, so trusted logs need not be
   // compared with those of silent copies (F4).
   bool restart_without_silent = false;
+  // In a cluster that has been recovered: a ballot number that a right clock has surely passed, and whether
+  // the slow clock is beyond that (D6). Neither is gossiped.
+  std::uint64_t sure_number = 0;
+  bool clock_is_beyond_proof = false;
 
   bool formed() const { return roll_.number != 0; }
   const Roll& roll() const { return roll_; }

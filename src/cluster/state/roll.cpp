@@ -27,6 +27,11 @@ const Record* Roll::pending_for(ShardId shard) const {
   return found == pending.end() ? nullptr : &*found;
 }
 
+std::uint64_t Roll::slow_clock_from() const {
+  if (level < kFifthProtocolLevel || ballot_number < kFirstClockNumber) return 0;
+  return slow_from != 0 ? slow_from : ballot_number;
+}
+
 Roll Roll::after(const Renewal& renewal) const {
   Roll next{renewal.next_roll(),   replicas, renewal.seated,  renewal.margin,
             renewal.ballot_number, floors,   renewal.pending, std::max(level, renewal.level)};
@@ -41,6 +46,7 @@ Roll Roll::after(const Renewal& renewal) const {
     next.remembers_from = remembers_from.value_or(cold_floor());
   }
   next.survivors = survivors;
+  next.slow_from = slow_clock_from();
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
     if (!std::ranges::binary_search(renewal.unseated, seat)) next.seats.push_back(seats[seat]);
   }

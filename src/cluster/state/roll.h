@@ -73,6 +73,7 @@ struct Roll {
       0;  // The ballot number of the last cold renewal, once those follow the clock (D3).
   // An earlier cold_floor(), if every cold renewal since then has been by sound folders (F3).
   std::optional<std::uint64_t> remembers_from;
+  std::uint64_t slow_from = 0;  // See slow_clock_from(). It is zero in a recovery's own roll.
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
   std::uint64_t recovered_ms() const { return survivors ? survivors->unix_ms : 0; }
@@ -88,10 +89,12 @@ struct Roll {
   bool remembers(const Record& record) const {
     return last_seen_running(record) >= remembers_from.value_or(cold_floor());
   }
+  // The ballot number from which cold renewals follow a slow clock (D6). Zero unless it has been recovered.
+  std::uint64_t slow_clock_from() const;
   Roll after(const Renewal& renewal) const;
 
   QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered, survivors,
-                 cold_from, remembers_from)
+                 cold_from, remembers_from, slow_from)
   static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };

@@ -56,6 +56,13 @@ bool all_in_reach_answer(const Map& map, const Tally& voters, const std::set<Nod
   return true;
 }
 
+// D6: older folders would need the slow clock to pass what they have forgotten, but that clock may be fast.
+bool awaits_time(const Map& map, const Tally& voters) {
+  if (!map.clock_is_beyond_proof || QUORATE_BROKEN("D6_wait")) return false;
+  const auto is_silent = [&](const NodeEntry& node) { return !map.has_heard(node) && !node.left_out(); };
+  return !voters.is_sound() || (!map.restart_without_silent && std::ranges::any_of(map.nodes(), is_silent));
+}
+
 }  // namespace
 
 bool most_seats_run(const Map& map) {
@@ -88,10 +95,12 @@ bool forgets_nothing(const Map& map, const Tally& voters, const std::set<NodeId>
 
 bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& present,
                const std::map<ShardId, Record>& accepted) {
-  if (voters.majority() || voters.is_trusted()) return true;
+  if (voters.majority()) return true;
   // With no seated run, the margin keeps a few nodes that a recovery left out from starting by themselves.
   if (forgets_nothing(map, voters, present, accepted) && (voters.seated() > 0 || voters.has_cold_quorum()))
     return true;
+  if (awaits_time(map, voters)) return false;
+  if (voters.is_trusted()) return true;
   if (!voters.enough_folders()) return false;
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
   const auto [copies, heard, any_live, whole_shard, every_node] = attendance_of(map, present);

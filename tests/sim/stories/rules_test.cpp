@@ -615,6 +615,9 @@ const std::map<std::string, Telling> kStories{
     {"D1_ended", {a_silent_primary_drops_a_copy_as_that_is_told_to_recover, kTwoSides}},
     {"D2_remember", {the_side_that_was_left_out_restarts_alone, kTwoSides}},
     {"D3_clock", {a_side_is_recovered_twice_and_reboots_before_another_is_recovered, kEpochFalls}},
+    {"D6_sure",
+     {[] { a_recovered_cluster_restarts_with_fast_clocks_and_is_recovered_again(false); }, kEpochFalls}},
+    {"D6_wait", {snapshots_from_just_after_a_recovery_are_put_back_much_later, kEpochFalls}},
     {"D4_own_seeds", {[] { empty_every_seed(false); }, "a stranger is taken in"}},
     {"D3_cold_by_clock", {a_side_is_recovered_twice_and_reboots_before_another_is_recovered, kEpochFalls}},
 

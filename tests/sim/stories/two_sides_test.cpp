@@ -242,6 +242,109 @@ void a_side_is_recovered_twice_and_reboots_before_another_is_recovered() {
   if (later <= issued) throw Violation{kEpochFalls, fmt::format("{} after {}", later.value, issued.value)};
 }
 
+namespace {
+
+// One shard and a spare, whose roll is lost and recovered. All four nodes then run again.
+Nodes recover_and_refill(Story& story) {
+  const NodeNumber kept = story.primary(0);
+  const Nodes lost = story.all_but({kept});
+  stop_judging(story);
+  story.lose(lost, Loss::kPowerCut);
+  for (int step = 0; step < 2; ++step) {
+    story.run_for(3s);
+    recover(story, kept);
+  }
+  for (const NodeNumber node : lost) {
+    story.damage(node, World::Damage::kEmpty);
+    story.add_seed(node, kept);
+    story.start(node);
+  }
+  story.run_for(40s);
+  return story.copies(0);
+}
+
+void reboot(Story& story, const Nodes& nodes, Duration wall_error) {
+  story.lose(story.all(), Loss::kPowerCut);
+  for (const NodeNumber node : nodes) {
+    story.set_wall_error(node, wall_error);
+    story.start(node);
+  }
+  story.run_for(10s);
+}
+
+// The epochs of every shard begin at the roll's number.
+std::uint64_t top_number(Story& story, NodeNumber node) {
+  return story.process(node)->agent().map().top_ballot_number();
+}
+
+bool is_seated(Story& story, NodeNumber node) { return story.process(node)->agent().stats().seated; }
+
+void demand_rise(std::uint64_t before, std::uint64_t after) {
+  if (after <= before) throw Violation{kEpochFalls, fmt::format("number {} after {}", after, before)};
+}
+
+Plan one_shard_and_a_spare(bool without_silent = false) {
+  return {.shards = 1,
+          .spares = 1,
+          .racks = 4,
+          .folders = Folders::kImages,
+          .cluster = {.restart_wait = 2s, .restart_without_silent = without_silent},
+          .began = kADayIn2027};
+}
+
+}  // namespace
+
+void a_recovered_cluster_restarts_with_fast_clocks_and_is_recovered_again(bool without_silent) {
+  Story story(one_shard_and_a_spare(without_silent));
+  const Nodes copies = recover_and_refill(story);
+  const NodeNumber spare = story.all_but(copies).front();
+  std::uint64_t issued = 0;
+  for (const Duration error : {Duration(100s), Duration(48h), Duration()}) {
+    reboot(story, copies, error);
+    issued = std::max(issued, top_number(story, copies[0]));
+    EXPECT_EQ(is_seated(story, copies[0]), without_silent || error < 1h);
+  }
+  reboot(story, {spare}, {});
+  EXPECT_TRUE(recover(story, spare));
+  demand_rise(issued, top_number(story, spare));
+}
+
+STORY(Recovery, FastClocksLowerNoLaterEpochThoughTheClusterRestartsWithoutItsSilentNodes) {
+  a_recovered_cluster_restarts_with_fast_clocks_and_is_recovered_again(true);
+}
+
+// The folders have forgotten a renewal that was far beyond the time which they can prove.
+void snapshots_from_just_after_a_recovery_are_put_back_much_later() {
+  Story story(one_shard_and_a_spare());
+  const Nodes copies = recover_and_refill(story);
+  for (const NodeNumber node : copies) story.back_up(node);
+  story.run_for(600s);
+  reboot(story, story.all(), {});
+  const std::uint64_t issued = top_number(story, copies[0]);
+  story.lose(story.all(), Loss::kPowerCut);
+  for (const NodeNumber node : copies) story.damage(node, World::Damage::kOlder);
+  reboot(story, copies, {});
+  if (!is_seated(story, copies[0])) {
+    EXPECT_TRUE(recover(story, copies[0]));
+  }
+  demand_rise(issued, top_number(story, copies[0]));
+}
+
+STORY(Recovery, ARecoveredClusterNeedsNoOperatorAfterALongStop) {
+  Story story(one_shard_and_a_spare());
+  const Nodes copies = recover_and_refill(story);
+  story.run_for(600s);
+  // With a silent node, the stop may be three times as long as the cluster has run. With none, it has no
+  // limit.
+  for (const auto& [stop, nodes] :
+       {std::pair(Duration(1200s), copies), std::pair(Duration(24h * 400), story.all())}) {
+    story.lose(story.all(), Loss::kPowerCut);
+    reboot(story, nodes, stop);
+    EXPECT_TRUE(is_seated(story, copies[0]));
+  }
+  EXPECT_EQ(story.read(story.primary(0), 0), Outcome::kDone);
+}
+
 // They could as well be the first nodes of a new cluster, which has yet to be created.
 void empty_every_seed(bool moved) {
   Story story({.shards = 5});
