@@ -289,3 +289,43 @@ def test_a_copy_that_runs_on_needs_no_dead_node_when_the_third_is_killed(make_cl
         timeout=15,
     )
     assert cluster.call("GET", "key") == "kept"
+
+
+@pytest.mark.parametrize("starts_first", [False, True])
+def test_snapshots_are_served_only_until_a_node_that_they_never_knew_starts(make_cluster, starts_first):
+    """As docs/durability.md says. The folders are only renamed while copies run, so they stand for snapshots."""
+    cluster = make_cluster(shards=1, hold_time="10ms")
+    set_all(cluster, ["key"], "old")
+    older = cluster.copies()
+    cluster.stop()
+    snapshots = [node.dir.rename(f"{node.dir}-snapshot") for node in older]
+    for node, snapshot in zip(older, snapshots, strict=True):
+        shutil.copytree(snapshot, node.dir)
+    cluster.start()
+    assert_refused(older, ["key"], "copied, moved or put back")
+    cluster.run("recover", cluster.address, "--yes")
+    cluster.wait_healthy()
+    newcomer = cluster.add_node("new")
+    cluster.replicas()[-1].kill()
+    wait_until(lambda: newcomer in cluster.copies(), "the new node to be in sync")
+    set_all(cluster, ["key"], "new")
+    wait_for_beats(cluster)
+    cut_power(cluster)
+    for node, snapshot in zip(older, snapshots, strict=True):
+        shutil.rmtree(node.dir)
+        snapshot.rename(node.dir)
+
+    if starts_first:
+        newcomer.start()
+        cluster.start(older)
+        deadline = time.time() + 3
+        while time.time() < deadline:
+            assert "old" not in [node.call("GET", "key") for node in cluster.nodes]
+    else:
+        cluster.start(older)
+        wait_until(lambda: "old" in [node.call("GET", "key") for node in older], "the older value")
+        newcomer.start()
+        wait_until(
+            lambda: all("quorate recover" in node.call("GET", "key") for node in older),
+            "the shard to stop",
+        )
