@@ -127,7 +127,7 @@ def test_a_transaction_that_finds_no_memory_fails_no_other_client_of_its_gateway
 def test_only_a_link_that_names_its_level_gets_a_refusal_with_its_code(make_cluster):
     cluster = make_cluster(shards=2, replicas=0)
     node, far = cluster.primary(0), cluster.key(1)
-    assert node.call("GATEWAY", "MAP")[4] == 4
+    assert node.call("GATEWAY", "MAP")[4] == node.admin("STATUS")["protocol_level"]
     assert node.call("GATEWAY", "HELLO", "a", "LEVEL", 99).code == "ERR"
     moved = f"-MOVED {key_slot(far)} {cluster.primary(1).address}\r\n".encode()
     for words, expected in (((), moved), (("LEVEL", 4), b"!%d\r\n4%s" % (len(moved) - 1, moved))):
