@@ -263,7 +263,7 @@ def test_receipts_do_not_vouch_for_snapshots_that_return_to_their_hosts(make_clu
     cluster.start()
     set_all(cluster, ["key"], "new")
     cluster.wait_healthy()
-    cut_power(cluster)
+    cluster.kill()
 
     for node, snapshot in zip(older, snapshots, strict=True):
         shutil.rmtree(node.dir)
