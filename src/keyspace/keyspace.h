@@ -27,7 +27,7 @@ namespace quorate::keyspace {
 
 class Lanes;
 
-class Keyspace final : public replication::Dataset {
+class Keyspace : public replication::Dataset {
  public:
   // The seed drives random picks, such as RANDOMKEY's.
   explicit Keyspace(std::uint64_t seed = 1);

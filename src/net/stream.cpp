@@ -10,6 +10,7 @@
 
 #include "net/handshakes.h"
 #include "net/io_threads.h"
+#include "net/medium.h"
 #include "net/tls.h"
 #include "net/uring.h"
 #include "os/peer_end.h"
@@ -40,6 +41,7 @@ void Stream::open(os::Fd socket, std::unique_ptr<TlsSession> tls) {
 }
 
 void Stream::close() {
+  if (medium_ != nullptr) std::exchange(medium_, nullptr)->close();
   if (std::exchange(queued_, false)) loop_.drop_output(*this);
   loop_.forget(fd());
   if (socket_ && loop_.uring_) loop_.uring_->forget(*this);
@@ -68,7 +70,7 @@ os::Fd Stream::detach(std::string& backlog) {
 }
 
 void Stream::fail(int error) {
-  if (!socket_) return;
+  if (!is_open()) return;
   error_ = static_cast<std::uint8_t>(error);
   close();
   loop_.turn_again_ = true;
@@ -81,7 +83,7 @@ bool Stream::outlives(int error) {
 }
 
 void Stream::update_watch() {
-  if (!socket_) return;
+  if (!socket_) return medium_ != nullptr ? medium_->wake() : void();
   const bool stopped = paused_ || input_ended_ || (step_ && (step_->input_ended || !step_->later.empty()));
   if (loan_ != nullptr && (stopped || congested_)) loop_.threads_->recall(*this);
   const bool reading = !stopped && loan_ == nullptr;
@@ -122,12 +124,15 @@ std::uint64_t Stream::position_after(std::size_t consumed) {
 }
 
 std::size_t Stream::unread() const {
-  if (!socket_) return 0;
+  if (!socket_) return medium_ != nullptr ? medium_->unread() : 0;
   const std::size_t in_ring = loop_.uring_ ? loop_.uring_->undelivered(*this) : 0;
   return in_ring + (loan_ != nullptr ? loop_.threads_->unread(*this) : os::unread_bytes(fd()));
 }
 
-bool Stream::peer_has_closed() const { return input_ended_ || os::peer_end(fd()) != os::PeerEnd::kOpen; }
+bool Stream::peer_has_closed() const {
+  return input_ended_ ||
+         (medium_ != nullptr ? medium_->peer_has_closed() : os::peer_end(fd()) != os::PeerEnd::kOpen);
+}
 
 void Stream::read_now() {
   char* const buffer = loop_.read_buffer_.get();
@@ -205,7 +210,7 @@ std::size_t Stream::offer(std::string_view bytes) {
 void Stream::deliver(std::string_view bytes) {
   if (in_.empty()) {
     bytes.remove_prefix(offer(bytes));
-    if (bytes.empty() || !socket_) return;
+    if (bytes.empty() || !is_open()) return;
     if (in_.capacity() == 0) loop_.lend(in_);
     in_.append(bytes);
   } else {
@@ -215,11 +220,11 @@ void Stream::deliver(std::string_view bytes) {
 }
 
 void Stream::offer_backlog() {
-  if (!socket_ || backlog() == 0) return;
+  if (!is_open() || backlog() == 0) return;
   offering_ = true;
   consumed_ += offer(in_.view().substr(consumed_));
   offering_ = false;
-  if (!socket_) return close();
+  if (!is_open()) return close();
   if (consumed_ < backlog()) return;
   in_.erase_front(std::exchange(consumed_, 0));
   if (in_.empty() && (!bulk_ || in_.capacity() > kLargestBulkBuffer)) loop_.take_back(in_);
@@ -257,6 +262,7 @@ void Stream::send(std::string_view head, std::string_view body) {
 }
 
 void Stream::end_output() {
+  if (medium_ != nullptr) return medium_->end_output();
   if (tls_) {
     tls_->end_output();
     const std::string_view last = tls_->output();
@@ -271,7 +277,8 @@ std::size_t Stream::tls_bytes() const { return tls_ ? tls_->buffer_bytes() : 0; 
 std::size_t Stream::unsent() const { return out_.size() - sent_ + (tls_ ? tls_->output().size() : 0); }
 
 void Stream::queue_output() {
-  if (queued_ || congested_ || writing_ || !socket_) return;
+  if (queued_ || congested_ || writing_) return;
+  if (!socket_) return medium_ != nullptr ? medium_->wake() : void();
   queued_ = true;
   loop_.queue_output(*this);
 }

@@ -9,6 +9,7 @@
 
 namespace quorate::net {
 
+class Medium;
 class TlsSession;
 struct HandshakeStep;
 struct Loan;
@@ -27,6 +28,7 @@ class Stream : Watcher {
 
   // The socket may still be connecting. Output may have been queued before.
   void open(os::Fd socket, std::unique_ptr<TlsSession> tls);
+  void open(Medium& medium) { medium_ = &medium; }
   // For a client, once it is open: the pool, which must outlast the stream, pays for its receive buffer.
   void pay_for_input(memory::ReceivePool& pool) { receive_buffer_.open(fd(), pool); }
   // Closes the socket and frees the buffers. No callback follows.
@@ -35,7 +37,7 @@ class Stream : Watcher {
   bool is_still() const;
   // For one that is still, and has no TLS or unsent output: closes it, but gives its socket and its backlog.
   os::Fd detach(std::string& backlog);
-  bool is_open() const { return static_cast<bool>(socket_); }
+  bool is_open() const { return socket_ || medium_ != nullptr; }
   int fd() const { return socket_.get(); }
 
   resp::Buffer& out() {
@@ -102,6 +104,7 @@ class Stream : Watcher {
   friend class Handshakes;
   friend class IoThreads;
   friend class Loop;
+  friend class Medium;
   friend class Uring;
 
   void on_ready(std::uint32_t events) override;
@@ -145,6 +148,7 @@ class Stream : Watcher {
   std::size_t sent_ = 0;
   std::size_t released_ = 0;
   ReceiveBuffer receive_buffer_;
+  Medium* medium_ = nullptr;  // In place of the socket.
 };
 
 }  // namespace quorate::net

@@ -13,8 +13,13 @@ using replication::LinkId;
 DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
     : world_(world),
       process_(process),
-      replica_(process.machine_.folder.id, world.plan.replication, lists_, disk, *this, world.stage.random()),
+      tenant_(world.plan.make_tenant ? world.plan.make_tenant({world.stage, process.number(), process.clock_,
+                                                               process.data_thread_})
+                                     : nullptr),
+      replica_(process.machine_.folder.id, world.plan.replication, tenant_ ? tenant_->dataset() : lists_,
+               disk, *this, world.stage.random()),
       front_(world, process.number(), replica_, lists_, process.clock_.now()) {
+  if (tenant_) tenant_->attach(replica_);
   cluster::RoutingUpdate first = process.agent_->first_routing();
   process.check_routing(first);
   update(std::move(first));
@@ -22,6 +27,7 @@ DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
 }
 
 void DataSide::update(cluster::RoutingUpdate update) {
+  if (tenant_) return tenant_->update(std::move(update));
   front_.service().router.update(std::move(update), process_.clock_.now());
 }
 
@@ -48,7 +54,7 @@ std::weak_ptr<serving::FeedService> DataSide::open_feed(const feed::Request& req
   return feeds_.emplace_back(std::make_shared<serving::FeedService>(router, replica_, request));
 }
 
-Instant DataSide::turn() {
+Instant DataSide::serve_front() {
   read_time();
   const Instant now = process_.clock_.now();
   front_.serve(now);
@@ -56,6 +62,11 @@ Instant DataSide::turn() {
   front_.service().turn(now);
   next = std::min(next, front_.serve(now));
   front_.watch_syncs();
+  return next;
+}
+
+Instant DataSide::turn() {
+  Instant next = tenant_ ? tenant_->turn() : serve_front();
   if (export_) read_export();
   for (auto& [id, link] : links_) {
     const std::size_t unsent = link.socket->unsent();
@@ -73,6 +84,7 @@ Instant DataSide::turn() {
 }
 
 void DataSide::release(const replication::Progress& progress) {
+  if (tenant_) return tenant_->release(progress);
   front_.service().replies.release(progress, process_.clock_.now());
 }
 

@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "base/protocol.h"
 #include "cluster/options.h"
 #include "replication/options.h"
+#include "sim/tenant.h"
 #include "storage/options.h"
 
 namespace quorate::sim {
@@ -75,6 +78,8 @@ struct Plan {
   Duration stall_timeout = 2s;
   std::size_t link_window = 64 << 10;
   Duration began{};  // The wall clock as the simulation starts, since 1970. Only stories set it.
+  // If set, each process serves one of these, and the Front and the Lists stay idle.
+  std::function<std::unique_ptr<Tenant>(Tenant::Home)> make_tenant;
 
   unsigned nodes() const { return shards * (replicas + 1) + spares; }
   unsigned rack_of(unsigned node) const { return node % racks; }

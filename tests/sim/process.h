@@ -12,6 +12,7 @@
 #include "sim/lists.h"
 #include "sim/machine.h"
 #include "sim/socket.h"
+#include "sim/tenant.h"
 #include "sim/thread.h"
 #include "storage/store.h"
 
@@ -66,16 +67,18 @@ class DataSide final : private replication::Host {
   bool set_aside(const replication::Overruled&) override;
   bool set_tail_aside(const replication::OverruledTail& tail) override;
   void release(const replication::Progress& progress) override;
-  void abandon() override { front_.abandon(); }
+  void abandon() override { tenant_ ? tenant_->abandon() : front_.abandon(); }
 
   replication::LinkId add_link();
   void read_link(replication::LinkId id);
   void read_export();
   void read_time();
+  Instant serve_front();
 
   World& world_;
   Process& process_;
   Lists lists_;
+  const std::unique_ptr<Tenant> tenant_;  // May be null.
   std::map<replication::LinkId, Link> links_;
   replication::LinkId last_link_;
   replication::ShardCopy replica_;

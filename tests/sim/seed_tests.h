@@ -17,7 +17,7 @@ inline std::pair<unsigned long, unsigned long> chosen_seeds(unsigned long last) 
   return {first, last};
 }
 
-void expect_every_rule_kept(const auto& run_trial, unsigned long seeds) {
+void expect_no_violation(const auto& run_trial, unsigned long seeds) {
   const auto [first, last] = chosen_seeds(seeds);
   std::size_t operations = 0;
   std::uint64_t fingerprint = 0;
@@ -30,6 +30,10 @@ void expect_every_rule_kept(const auto& run_trial, unsigned long seeds) {
   }
   // A change that is meant to alter no behaviour must leave this line as it is.
   fmt::print("{} operations, fingerprint {:016x}\n", operations, fingerprint);
+}
+
+void expect_every_rule_kept(const auto& run_trial, unsigned long seeds) {
+  expect_no_violation(run_trial, seeds);
   for (const auto& [probe, visits] : probes())
     EXPECT_TRUE(visits > 0 || std::getenv("SEEDS") != nullptr) << "never reached: " << probe;
 }

@@ -1,5 +1,6 @@
 #include "node/clients/checks.h"
 
+#include "base/testing.h"
 #include "commands/arguments.h"
 #include "commands/parts.h"
 
@@ -107,7 +108,7 @@ inline Verdict Checks::check_quota(const Offer& offer) {
 // an element (N11). The requests behind the pop may rely on that element, so they do not run either.
 inline Verdict Checks::check_consumer(const Offer& offer) {
   if (offer.has(commands::kBlocking) && offer.writes() && may_wait(offer.request) &&
-      offer.client.peer_has_closed()) [[unlikely]]
+      offer.client.peer_has_closed() && !QUORATE_BROKEN("N11_consumer")) [[unlikely]]
     return Refuse{.reason = Reason::kInputEnded, .hangs_up = true};
   return Run{};
 }
@@ -307,7 +308,7 @@ void Checks::hold_back_followers(const Offer& offer, Reason reason) {
   if ((offer.writes() || client.in_multi) && !client.gateway) client.note_refused_write();
   if (!slot && !spans_slots(offer)) return;
   // If each refusal prolonged the one that caused it, a client that never pauses would be refused for good.
-  if (!client.is_behind_refusal(slot)) client.note_refusal({reason, slot});
+  if (!client.is_behind_refusal(slot) && !QUORATE_BROKEN("S6_followers")) client.note_refusal({reason, slot});
   if (reason == Reason::kOutOfMemory && (slot || offer.has(commands::kRunsOthers | commands::kFlushes)))
     client.note_refused_keys(slot, client.in_multi ? std::nullopt : executor_.keys_to_read(offer.request));
 }

@@ -2,7 +2,6 @@
 
 #include "commands/tracking.h"
 #include "node/clients/dispatcher.h"
-#include "os/clock.h"
 
 namespace quorate::node {
 
@@ -68,7 +67,7 @@ void Connection::pass_on(std::size_t size) {
     return release(size);
   constexpr Duration kLongestPart = 20ms;
   auto& [bytes, parts] = *extras().withheld;
-  if (const Instant now = os::now(); parts.empty() || now > parts.back().first)
+  if (const Instant now = dispatcher.clock.now(); parts.empty() || now > parts.back().first)
     parts.emplace_back(now + kLongestPart, 0);
   parts.back().second += size;
   bytes += size;

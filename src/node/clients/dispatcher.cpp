@@ -1,10 +1,9 @@
 #include "node/clients/dispatcher.h"
 
 #include "base/prefetch.h"
+#include "base/testing.h"
 #include "commands/parts.h"
 #include "net/http.h"
-#include "os/clock.h"
-#include "os/cluster_time.h"
 #include "resp/errors.h"
 
 namespace quorate::node {
@@ -26,8 +25,9 @@ constexpr Duration kCostWorthTelling = 30us;
 
 Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
                        replication::ShardCopy& replica, serving::Service& service, Clients& clients,
-                       SlowLog& slow_log, Stats& stats)
-    : settings_(settings),
+                       SlowLog& slow_log, Stats& stats, Clock& clock)
+    : clock(clock),
+      settings_(settings),
       executor_(executor),
       replica_(replica),
       service_(service),
@@ -40,10 +40,9 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
 }
 
 void Dispatcher::read_clocks() {
-  now_ = os::now();
+  now_ = clock.now();
   turn_ends_at_ = std::min(turn_ends_at_, now_ + overload::kTimePerRound);
-  const bool known = os::knows_cluster_time();
-  const std::int64_t micros = os::cluster_micros(now_);
+  const auto [known, micros] = clock.cluster_time(now_);
   executor_.set_time(now_, micros, known);
   service_.set_time(micros / 1000, known);
 }
@@ -95,7 +94,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
   } else if (client.state == State::kRelaying) {
     consumed = client.extras().relay->pass_on(input);
   } else if (client.state == State::kQueued) {
-    const Instant now = os::now();
+    const Instant now = clock.now();
     client.claim->pressure.note_input({input, client.taken_in()}, now);
     if (client.authenticated) resends_.scan(*client.claim, client.user_name(), input, now);
     if (client.claim->must_narrow(scheduler_)) client.narrow_input(overload::kNarrowSocket);
@@ -273,7 +272,8 @@ void Dispatcher::execute(const Checks::Offer& offer) {
   if (hub_waits_ != 0) [[unlikely]]
     client.await_hubs(out.size() - mark, std::exchange(hub_waits_, 0), std::exchange(hub_bytes_, 0));
   if (out.size() > mark || outcome.wrote)
-    replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote || outcome.has_once}, now_);
+    replies_.hold(client, out.size() - mark, barrier,
+                  {need.slot, outcome.wrote || (outcome.has_once && !QUORATE_BROKEN("S23_abandon"))}, now_);
   if (outcome.blocked && !client.ending()) client.state = State::kBlocked;
   if (client.closing) [[unlikely]]
     finish(client);
@@ -316,13 +316,14 @@ void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
   const std::size_t size = client.out().size() - mark;
   // Only WAIT can tell a client that gets no replies.
   client.doubted |= (outcome.fate == Fate::kUnknown && !client.gateway) || (may_write && size == 0);
-  replies_.hold(client, size, barrier_for_tokens(outcome), {offer.need.slot, true}, now_);
+  replies_.hold(client, size, barrier_for_tokens(outcome), {offer.need.slot, !QUORATE_BROKEN("S23_abandon")},
+                now_);
   if (verdict.hangs_up) finish(client);
 }
 
 // To say that a token is absent is to read it, so that word waits for a round as any read does.
 replication::Barrier Dispatcher::barrier_for_tokens(const commands::Outcome& outcome) {
-  if (!outcome.rests_on_tokens()) [[likely]]
+  if (!outcome.rests_on_tokens() || QUORATE_BROKEN("S23_round")) [[likely]]
     return {};
   ++work_done_;
   return replica_.executed({}, replication::Keys());
@@ -345,7 +346,7 @@ std::uint64_t Dispatcher::input_end(const Connection& client) {
 void Dispatcher::record_time(const Connection& client, const Prepared& request, bool did_little) {
   const bool brief = did_little && request.command != nullptr && request.command->has(commands::kFast);
   const Instant started = now_;
-  if (!std::exchange(timed_with_next_, false) || !brief) now_ = os::now();
+  if (!std::exchange(timed_with_next_, false) || !brief) now_ = clock.now();
   const Duration took = now_ - started;
   ++stats_.commands;
   if (request.command == nullptr) return;

@@ -8,6 +8,7 @@
 
 #include "node/clients/checks.h"
 #include "node/clients/clients.h"
+#include "node/clients/clock.h"
 #include "node/clients/first_write.h"
 #include "node/clients/sender.h"
 #include "node/clients/slow_log.h"
@@ -19,7 +20,10 @@ namespace quorate::node {
 class Dispatcher {
  public:
   Dispatcher(const Settings& settings, commands::Executor& executor, replication::ShardCopy& replica,
-             serving::Service& service, Clients& clients, SlowLog& slow_log, Stats& stats);
+             serving::Service& service, Clients& clients, SlowLog& slow_log, Stats& stats,
+             Clock& clock = Clock::of_machine());
+
+  Clock& clock;
 
   // From connections.
   std::size_t on_input(Connection& client, std::string_view input);

@@ -7,7 +7,6 @@
 
 #include "commands/parts.h"
 #include "node/clients/dispatcher.h"
-#include "os/clock.h"
 #include "overload/window.h"
 
 namespace quorate::node {
@@ -126,7 +125,7 @@ Instant Dispatcher::run_queued() {
     claim.begin_turn(client.position, now_);
     if (client.takes_load_notices()) tell_of_wait(client);
     give_turn(client);
-    now_ = os::now();
+    now_ = clock.now();
     const Duration moving =
         overload::time_to_move(std::max(client.position + client.unsent(), moved) - moved);
     turn_ends_at_ -= moving;
@@ -165,7 +164,7 @@ std::size_t Dispatcher::refuse_plain_requests(Connection& client, std::string_vi
     client.out().append(error);
     client.position = client.position_after(consumed += request.size);
   }
-  now_ = os::now();
+  now_ = clock.now();
   if (count == 0) return consumed;
   client.parser.reset();
   client.waiting_since = kNever;

@@ -66,9 +66,9 @@ void Dispatcher::finish(Connection& client) {
 }
 
 void Dispatcher::on_end_of_input(Connection& client) {
-  if (client.state == State::kQueued && scheduler_.note_hang_up(*client.claim, os::now())) {
+  if (client.state == State::kQueued && scheduler_.note_hang_up(*client.claim, clock.now())) {
     leave_queue(client);
-    client.claim->shed(client.position, client.arrived(), os::now());
+    client.claim->shed(client.position, client.arrived(), clock.now());
     give_turn(client);
     if (client.state == State::kQueued) join(client);
   }
@@ -100,7 +100,7 @@ Instant Dispatcher::resume(Instant now) {
 
 void Dispatcher::guard_message(Connection& subscriber) {
   if (!has_revocable_login(subscriber) || subscriber.is_withheld() || subscriber.ending() ||
-      checks_.judge_login(LoginStake::kSecrecy, os::now()) == LoginVerdict::kRun)
+      checks_.judge_login(LoginStake::kSecrecy, clock.now()) == LoginVerdict::kRun)
     return;
   subscriber.extras().withheld = std::make_unique<Connection::Withheld>();
   withheld_.push_back(subscriber.id);

@@ -32,6 +32,11 @@ class Application final : public gateway::SocketUser {
   const Operation& send(std::vector<std::string> command) {
     return send({Operation::Kind::kNothing}, std::move(command));
   }
+  const Operation& push(const std::string& key) {
+    const std::string value = fresh_value();
+    return send({Operation::Kind::kPush, 0, key, value}, {"RPUSH", key, value});
+  }
+  void read_length(const std::string& key) { send({Operation::Kind::kLength, 0, key}, {"LLEN", key}); }
   // The texts of its messages, in order.
   const std::vector<std::string>& heard() const { return heard_; }
   unsigned shard_messages = 0;

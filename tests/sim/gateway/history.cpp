@@ -10,8 +10,8 @@ using Kind = Operation::Kind;
 using Operations = std::vector<const Operation*>;
 using Places = std::map<std::string, std::int64_t>;  // Of each value in a list, from 1.
 
-void add_places(const std::string& key, Places& places, Cluster& cluster, Stage& stage) {
-  for (const resp::Reply& element : cluster.read({"LRANGE", key, "0", "-1"}).elements) {
+void add_places(const std::string& key, Places& places, const Read& read, Stage& stage) {
+  for (const resp::Reply& element : read({"LRANGE", key, "0", "-1"}).elements) {
     if (!places.emplace(element.text, places.size() + 1).second)
       stage.violate("a write ran twice", element.text);
   }
@@ -23,9 +23,9 @@ void check_outcome(const Operation& write, bool ran, Stage& stage) {
     stage.violate("a refused write ran", write.value + ": " + write.reply.describe());
 }
 
-void check_list(const std::string& key, const Operations& operations, Cluster& cluster, Stage& stage) {
+void check_list(const std::string& key, const Operations& operations, const Read& read, Stage& stage) {
   Places places;
-  add_places(key, places, cluster, stage);
+  add_places(key, places, read, stage);
   std::map<unsigned, std::int64_t> seen;  // By client: the length that its operations so far have shown.
   std::map<unsigned, std::int64_t> last_places;  // By client: the highest of its writes so far.
   std::multimap<Instant, std::int64_t> answers;
@@ -58,11 +58,11 @@ void check_list(const std::string& key, const Operations& operations, Cluster& c
   }
 }
 
-void check_queue(const std::string& key, const Operations& operations, Cluster& cluster, Stage& stage) {
+void check_queue(const std::string& key, const Operations& operations, const Read& read, Stage& stage) {
   Places moved;
-  add_places(key + "taken", moved, cluster, stage);
+  add_places(key + "taken", moved, read, stage);
   Places all = moved;
-  add_places(key, all, cluster, stage);
+  add_places(key, all, read, stage);
   std::size_t doubts = 0;
   for (const Operation* const operation : operations) {
     if (operation->kind == Kind::kOffer) check_outcome(*operation, all.contains(operation->value), stage);
@@ -77,7 +77,7 @@ void check_queue(const std::string& key, const Operations& operations, Cluster& 
 
 }  // namespace
 
-void check(const History& history, Cluster& cluster, Stage& stage) {
+void check_against(const History& history, const Read& read, Stage& stage) {
   std::map<std::string, Operations> lists;
   std::map<std::string, Operations> queues;
   for (const Operation& operation : history) {
@@ -90,11 +90,11 @@ void check(const History& history, Cluster& cluster, Stage& stage) {
       stage.violate("an answer for every shard left keys out", operation.reply.describe());
     if (operation.kind != Kind::kDelete) continue;
     const std::int64_t left =
-        cluster.read({"EXISTS", operation.key}).integer + cluster.read({"EXISTS", operation.value}).integer;
+        read({"EXISTS", operation.key}).integer + read({"EXISTS", operation.value}).integer;
     check_outcome(operation, operation.done() ? left == 0 && operation.reply.integer == 2 : left < 2, stage);
   }
-  for (const auto& [key, operations] : lists) check_list(key, operations, cluster, stage);
-  for (const auto& [key, operations] : queues) check_queue(key, operations, cluster, stage);
+  for (const auto& [key, operations] : lists) check_list(key, operations, read, stage);
+  for (const auto& [key, operations] : queues) check_queue(key, operations, read, stage);
 }
 
 }  // namespace quorate::sim::gateways

@@ -42,6 +42,13 @@ struct Operation {
 // In the order in which they were sent.
 using History = std::deque<Operation>;
 
-void check(const History& history, Cluster& cluster, Stage& stage);
+// Runs a read on the data at the end.
+using Read = std::function<resp::Reply(const std::vector<std::string>&)>;
+
+void check_against(const History& history, const Read& read, Stage& stage);
+void check(const History& history, auto& cluster, Stage& stage) {
+  check_against(
+      history, [&](const std::vector<std::string>& command) { return cluster.read(command); }, stage);
+}
 
 }  // namespace quorate::sim::gateways

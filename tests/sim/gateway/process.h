@@ -11,12 +11,13 @@ namespace quorate::sim::gateways {
 
 class GatewayProcess final : gateway::Host {
  public:
-  GatewayProcess(Stage& stage, Cluster& cluster, Duration latency, const gateway::Options& options)
+  GatewayProcess(Stage& stage, auto& cluster, Duration latency, const gateway::Options& options,
+                 const commands::Table& table = Node::table())
       : stage_(stage),
-        cluster_(cluster),
+        dial_([&cluster](Wire& from, const Address& to) { cluster.dial(from, to); }),
         latency_(latency),
         random_(options.seed),
-        core(*this, options, Node::table()) {
+        core(*this, options, table) {
     turn();
   }
 
@@ -65,14 +66,14 @@ class GatewayProcess final : gateway::Host {
   gateway::Socket& dial(const Address& node, gateway::SocketUser& user) override {
     Wire& wire = new_wire(latency_);
     wire.user = &user;
-    cluster_.dial(wire, node);
+    dial_(wire, node);
     return wire;
   }
   std::uint64_t entropy() override { return random_(); }
   void warn(std::string_view line) override { stage_.trace(Detail::kSteps, kNobody, "{}", line); }
 
   Stage& stage_;
-  Cluster& cluster_;
+  const std::function<void(Wire&, const Address&)> dial_;
   const Duration latency_;
   Random random_;
   std::deque<Wire> wires_;
