@@ -72,7 +72,6 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   };
   struct Watches {
     Slot slot;
-    bool on_link;           // They are held on a private link, since the nodes may give no versions.
     std::size_t count = 0;  // WATCH commands that have not failed.
     bool failed = false;
     std::uint64_t failed_until = 0;  // A MULTI before this place was sent unaware that a WATCH had failed.

@@ -183,7 +183,6 @@ void Clients::look_at(Client& client) {
   if ((polled || (far_ahead && !reads_on)) && !std::exchange(client.listed, true)) listed_.push_back(&client);
   count(client);
   if (client.socket != nullptr || client.requests() > 0 || client.listed) return;
-  parts_.forwarder.end_watch(client);
   parts_.forwarder.assign(client, nullptr, client.protocol);
   memory_ -= client.counted_bytes;
   clients_.erase(client.id);

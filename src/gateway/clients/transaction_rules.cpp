@@ -65,26 +65,18 @@ void watch(Call& call) {
   }
   forget_failed_watches(client);
   if (call.cross_slot || (client.watches && client.watches->slot != call.slot)) return call.fail(kCrossSlot);
-  if (!client.watches) {
-    client.watches = std::make_unique<Client::Watches>(
-        Client::Watches{call.slot, call.parts.dialler.level < kThirdProtocolLevel});
-  }
+  if (!client.watches) client.watches = std::make_unique<Client::Watches>(Client::Watches{call.slot});
   ++client.watches->count;
   Command& request = call.request();
   std::string keys;
-  if (client.watches->on_link) {
-    request.carrier = Command::Carrier::kWatch;
-  } else {
-    QUORATE_PROBE("a gateway watches by version");
-    append_bulks(keys, call.args.subspan(1));
-    request.arguments.insert(0, "$7\r\nGATEWAY\r\n");
-    ++request.argument_count;
-  }
+  append_bulks(keys, call.args.subspan(1));
+  request.arguments.insert(0, "$7\r\nGATEWAY\r\n");
+  ++request.argument_count;
   call.send_all(std::array{&request}, [&client, keys = std::move(keys), count = call.size() - 1](
                                           std::span<const std::string> parts, resp::Writer& reply) {
     Client::Watches& watches = *client.watches;
     if (!parts.front().starts_with('-')) {
-      if (!watches.on_link) keep_version(watches, parts.front(), keys, count);
+      keep_version(watches, parts.front(), keys, count);
       return reply.ok();
     }
     reply.raw(parts.front());
@@ -139,12 +131,11 @@ void exec(Call& call) {
     }
     if (!request.expectation.empty()) request.expectation.insert(request.expectation.begin(), "SCRIPTS");
     if (const std::unique_ptr<Client::Watches> watches = std::move(client.watches)) {
-      if (watches->on_link) request.carrier = Command::Carrier::kWatched;
       request.preamble += watches->versions;
       request.preamble_commands += watches->version_count;
     }
-    // The next WATCH needs this one's link to be free, and a script with no key may touch any.
-    if (request.carrier == Command::Carrier::kWatched || slot == kNoSlot) call.run_alone();
+    // A script with no key may touch any.
+    if (slot == kNoSlot) call.run_alone();
     send_transaction(call, requests, std::move(audience));
   }
   end_transaction(call);
@@ -188,8 +179,7 @@ void enqueue(Call& call) {
 void end_transaction(Call& call) {
   Client& client = call.client;
   client.transaction.reset();
-  if (const auto watches = std::move(client.watches); watches && watches->on_link)
-    call.parts.forwarder.end_watch(client);
+  client.watches.reset();
 }
 
 }  // namespace quorate::gateway

@@ -113,7 +113,7 @@ void Answers::on_reply(DataLink& link, std::string_view reply) {
   (final ? link.served_at : link.refused_at) = now;
   if (!link.shared) {
     if (request.command().blocks() && now > link.busy_since + kBlockedInPeace) request.trouble.since = kNever;
-    release_link(request, link, final, failed, now);
+    release_link(request, link, now);
   }
   if (!final) return take_refusal(request, link, resp::Refusal::worded(reason, error_text(reply)), now);
   reply.remove_prefix(tagged ? sessions::kFinalReply.size() : 0);
@@ -137,20 +137,9 @@ void Answers::take_preamble_reply(Request& request, DataLink& link, std::string_
   if (is_place && fits) request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
 }
 
-void Answers::release_link(const Request& request, DataLink& link, bool final, bool failed, Instant now) {
-  Origin::Borrowed& borrowed = request.origin->borrowed;
-  std::erase(borrowed.blocked, &link);
-  const bool is_watch = request.command().carrier == Command::Carrier::kWatch;
-  if (is_watch && final && !failed) {
-    link.borrower = request.origin;
-    borrowed.watch = &link;
-  }
-  if (borrowed.watch == &link) {
-    // A refused EXEC comes again on this link. Any other has ended the transaction and its watches.
-    if (is_watch || (!final && request.sent()->understood)) return;
-    borrowed.watch = nullptr;
-  }
-  parts_.pool.give_back(link, false, now);
+void Answers::release_link(const Request& request, DataLink& link, Instant now) {
+  std::erase(request.origin->blocked_links, &link);
+  parts_.pool.give_back(link, now);
 }
 
 void Answers::take_final(Request& request, std::string_view reply, bool unnamed_messages, Instant now) {
@@ -255,7 +244,7 @@ void Answers::bring_script(Request& request, DataLink& link, std::string_view sh
     script->brought_on = link.number();
     script->brought_at = now;
   }
-  if (!link.shared) release_link(request, link, false, true, now);
+  if (!link.shared) release_link(request, link, now);
   trouble.since = kNever;
   request.take_back();
   parts_.sender.advance(&request, now);
@@ -272,7 +261,7 @@ void Answers::poll_again(Request& request, std::int64_t number, Instant now) {
 void Answers::take_offer(Request& request, DataLink& link, Instant now) {
   QUORATE_PROBE("a gateway is offered an element");
   link.served_at = now;
-  release_link(request, link, false, true, now);
+  release_link(request, link, now);
   request.trouble.since = kNever;
   request.in_doubt() ? request.take_back() : start_afresh(request);
   parts_.sender.advance(&request, now);
@@ -346,14 +335,7 @@ void Answers::take_refusal(Request& request, const DataLink& link, resp::Refusal
 
 void Answers::on_link_lost(DataLink& link, std::string_view why) {
   parts_.room.nudge();
-  if (link.borrower != nullptr) {
-    Origin::Borrowed& borrowed = link.borrower->borrowed;
-    std::erase(borrowed.blocked, &link);
-    if (borrowed.watch == &link) {
-      borrowed.watch = nullptr;
-      borrowed.watch_lost = true;
-    }
-  }
+  if (link.borrower != nullptr) std::erase(link.borrower->blocked_links, &link);
   if (link.in_flight.empty()) return;
   ++parts_.dialler.stats.links_lost;
   const Instant now = parts_.dialler.host.now();

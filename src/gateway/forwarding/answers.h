@@ -33,7 +33,7 @@ class Answers final : public LinkPool::User {
   void on_link_lost(DataLink& link, std::string_view why) override;
 
   void take_preamble_reply(Request& request, DataLink& link, std::string_view reply);
-  void release_link(const Request& request, DataLink& link, bool final, bool failed, Instant now);
+  void release_link(const Request& request, DataLink& link, Instant now);
   void take_final(Request& request, std::string_view reply, bool unnamed_messages, Instant now);
   void note_effects(const Request& request, std::string_view reply, bool unnamed_messages, Instant now);
   void note_write(const Request& request, std::string_view reply) const;

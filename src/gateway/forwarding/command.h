@@ -31,8 +31,6 @@ struct CommandTraits {
     kShared,    // The link that all clients of its profile share.
     kPrivate,   // A link of its own, because it is large or slow.
     kBlocking,  // The same, and the node may be silent for long.
-    kWatch,     // A WATCH, on the link that the client then keeps.
-    kWatched,   // An EXEC, on that link.
   };
   // What chose the shard at which it sends messages through a hub.
   enum Route : std::uint8_t {

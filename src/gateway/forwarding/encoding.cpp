@@ -14,7 +14,6 @@ namespace {
 std::vector<std::string_view> switches_of(const Request& request) {
   const Command& command = request.command();
   std::vector<std::string_view> words;
-  if (command.carrier == Command::Carrier::kWatched) words.emplace_back("WATCHED");
   if (command.route == Command::kByKeys) words.emplace_back("MESSAGES");
   if (request.large_reply.bytes > 0) words.emplace_back("LARGE");
   if (command.only_if_repeat || request.trouble.unless_repeat) words.emplace_back("REPEAT");

@@ -48,16 +48,11 @@ void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp
   if (old == nullptr) return formers_.adopt(origin);
   formers_.note_new_login(origin, *old);
   LinkPool::leave(*old);
-  if (old == origin.profile || origin.borrowed.watch == nullptr) return;
-  end_watch(origin);
-  origin.borrowed.watch_lost = true;
 }
 
 bool Forwarder::release(Origin& origin) {
   const auto is_busy = [](const auto& former) { return former->requests() > 0; };
-  if (origin.requests() > 0 || origin.borrowed.watch != nullptr ||
-      std::ranges::any_of(origin.order.formers, is_busy))
-    return false;
+  if (origin.requests() > 0 || std::ranges::any_of(origin.order.formers, is_busy)) return false;
   formers_.release(origin);
   if (QUORATE_BROKEN("N7_move")) origin.order.formers.clear();
   origin.order.forget_link();
@@ -106,7 +101,7 @@ void Forwarder::hurry(Origin& origin) {
 void Forwarder::unblock(Origin& origin) {
   if (origin.ending.unblocked && !origin.ending.gone) return;
   origin.ending.unblocked = true;
-  for (DataLink* const link : std::vector(origin.borrowed.blocked)) {
+  for (DataLink* const link : std::vector(origin.blocked_links)) {
     if (origin.ending.gone || link->in_flight.front()->command().has_last_look()) pool_.end_wait(*link);
   }
 }

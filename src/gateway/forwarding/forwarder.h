@@ -29,7 +29,6 @@ class Forwarder {
   void send_submitted(Instant now);
 
   // These must not be called from inside on_answer().
-  void end_watch(Origin& origin) { pool_.end_watch(origin); }
   // The client seems to have given up: what must wait for a shard is soon refused, with all that is behind
   // it.
   void hurry(Origin& origin);

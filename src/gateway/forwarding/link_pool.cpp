@@ -68,7 +68,7 @@ void DataLink::on_ready() {
   ++links.dials_ended;
   if (!shared) {
     --links.dialling;
-    return pool_.give_back(*this, false, heard_at());
+    return pool_.give_back(*this, heard_at());
   }
   send({"GATEWAY", "LIMIT", std::to_string(pool_.dialler_.options.large_reply)});
   limiting_ = true;
@@ -85,9 +85,7 @@ void DataLink::on_reply(std::string_view reply) {
   if (std::exchange(limiting_, false)) return;
   if (!in_flight.empty() && std::exchange(in_flight.front()->sent()->follows_setting, false)) return;
   if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
-  if (!std::exchange(cleaning, false) || reply.starts_with('-'))
-    return pool_.drop(*this, "an unexpected reply");
-  pool_.give_back(*this, false, heard_at());
+  pool_.drop(*this, "an unexpected reply");
 }
 
 std::uint64_t DataLink::recipient(std::string_view beginning) const {
@@ -210,21 +208,11 @@ bool LinkPool::may_pass_limit(const Profile& profile) const {
   return held < share;
 }
 
-void LinkPool::give_back(DataLink& link, bool watching, Instant now) {
+void LinkPool::give_back(DataLink& link, Instant now) {
   link.borrower = nullptr;
   link.busy_since = now;
-  link.cleaning = watching;
-  if (watching) return link.send({"UNWATCH"});
   link.links.idle.push_back(&link);
   user_.on_link_ready();
-}
-
-void LinkPool::end_watch(Origin& origin) {
-  origin.borrowed.watch_lost = false;
-  DataLink* const link = std::exchange(origin.borrowed.watch, nullptr);
-  if (link == nullptr) return;
-  QUORATE_CHECK(link->in_flight.empty());
-  give_back(*link, true, dialler_.host.now());
 }
 
 DataLink& LinkPool::dial(Profile& profile, NodeLinks& links, bool shared) {

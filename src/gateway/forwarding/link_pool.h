@@ -37,14 +37,13 @@ class DataLink final : public Link {
   bool stalled = false;                 // The gateway gives it up, since it has long brought no final reply.
   bool broken = false;                  // It was not the gateway that closed it.
   bool was_silent = false;              // It has owed a reply for suspiciously long.
-  bool cleaning = false;                // It awaits the reply to UNWATCH.
   ShardIndex shard = kNoShard;          // That its last request was for.
   Instant busy_since;                   // Or idle since, if it is.
   Instant served_at = Instant::min();   // When it last brought a final reply,
   Instant refused_at = Instant::min();  // and any other.
   Instant held_up_at = Instant::min();  // The last refusal before that final reply.
   std::size_t unsent_seen = 0;          // At the last tending.
-  Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
+  Origin* borrower = nullptr;           // Who keeps it, for a blocking command.
   std::size_t request_bytes = 0;        // In flight.
   std::size_t large_bytes = 0;          // Of the large replies that it owes.
   unsigned looks_unacknowledged = 0;    // In a row, by Paths.
@@ -148,14 +147,11 @@ class LinkPool {
   // The same for a shared link on which a request that is `plain_read` passes writes that the node holds up.
   DataLink* quickest_link(Profile& profile, NodeLinks& links, bool plain_read, Instant now);
   DataLink* borrow(Profile& profile, NodeLinks& links, std::uint64_t& dialled, Instant now);
-  // With `watching`, the node is first told to forget the link's watches.
-  void give_back(DataLink& link, bool watching, Instant now);
+  void give_back(DataLink& link, Instant now);
   // The user hears of it as of any other loss.
   void drop(DataLink& link, std::string_view why);
   // Closing the link takes its waiter off the node, and ends any offer to it.
   void end_wait(DataLink& link) { drop(link, "the wait was ended"); }
-  // Takes back the link of the origin's watches, if it has one. That link must be idle.
-  void end_watch(Origin& origin);
 
   const std::list<std::unique_ptr<DataLink>>& links() const { return links_; }
   std::vector<DataLink*> busy_links() const;

@@ -27,12 +27,6 @@ class Origin {
     bool unblocked = false;   // Its blocking commands get only what is there already.
     bool wait_ended = false;  // One of them has found that it would have to wait.
   };
-  // The private links that it keeps.
-  struct Borrowed {
-    std::vector<DataLink*> blocked;
-    DataLink* watch = nullptr;
-    bool watch_lost = false;
-  };
 
   // Called once for each command, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
@@ -70,11 +64,11 @@ class Origin {
   bool is_held_up_by(std::uint64_t ticket, ShardIndex shard, const ShardMap& map) const;
 
   std::uint64_t id = 0;
-  Profile* profile = nullptr;  // It may change only while there is no request and no watch.
+  Profile* profile = nullptr;  // It may change only while there is no request.
   ClientOrder order;
   ReplyPace pace;
   Ending ending;
-  Borrowed borrowed;
+  std::vector<DataLink*> blocked_links;  // The private links of its blocking commands.
   WrittenShards written_shards;
   std::shared_ptr<overload::RequestCost> cost;  // Null until it has used a shard that is behind.
   std::uint64_t writer = 0;       // With NOLOOP, it names the client in the invalidations of its own writes.

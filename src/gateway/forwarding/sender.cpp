@@ -79,7 +79,7 @@ bool Sender::try_send(Request& request, Instant now) {
   if (request.origin->ending.forbids(request.command()) || request.trouble.hopeless ||
       request.command().has_expired(now))
     return meet(Obstacle::kFinal, request, now);
-  if (must_not_run(request, shard)) {
+  if (must_not_run(request)) {
     if (!request.in_doubt() || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request, now), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");
     request.trouble.doubt = Doubt::kCancelling;
@@ -127,16 +127,11 @@ void Sender::count_death(Request& request) const {
   ++request.trouble.deaths;
 }
 
-// It first brings up to date whether the client's watch or wait has ended.
-[[gnu::always_inline]] inline bool Sender::must_not_run(Request& request, ShardIndex shard) {
+// It first brings up to date whether the client's wait has ended.
+[[gnu::always_inline]] inline bool Sender::must_not_run(Request& request) const {
   const Command& command = request.command();
   Origin& origin = *request.origin;
-  if (command.carrier == Command::Carrier::kWatched) {
-    const Origin::Borrowed& borrowed = origin.borrowed;
-    if (borrowed.watch != nullptr && (shard == kNoShard || borrowed.watch->node() != map_[shard].primary))
-      parts_.pool.drop(*borrowed.watch, "it no longer serves the slot");
-    if ((borrowed.watch_lost || borrowed.watch == nullptr) && !QUORATE_BROKEN("N7_watch")) return true;
-  } else if (command.blocks()) {
+  if (command.blocks()) {
     // A gateway that was stalled may read a command, or a node's answer, before it reads of its client's end
     // (N11).
     if (request.writes() && (origin.ending.unblocked || !QUORATE_BROKEN("N11_poll")) &&
@@ -242,11 +237,6 @@ bool Sender::try_to_follow(Request& request, ShardIndex shard, Instant now) {
   const Command::Carrier carrier = request.command().carrier;
   if (carrier == kShared || request.is_cancelling())
     return parts_.pool.quickest_link(*origin.profile, links, is_plain_read(request), now);
-  if (DataLink* const watch = origin.borrowed.watch;
-      watch != nullptr && (carrier == kWatch || carrier == kWatched)) {
-    if (&watch->links == &links) return watch;
-    parts_.pool.drop(*watch, "it no longer serves the slot");
-  }
   return parts_.pool.borrow(*origin.profile, links, request.dialled, now);
 }
 
@@ -276,7 +266,7 @@ void Sender::send(Request& request, ShardIndex shard, DataLink& link, Instant no
   }
   if (command.blocks() && !link.shared) {
     link.borrower = &origin;
-    origin.borrowed.blocked.push_back(&link);
+    origin.blocked_links.push_back(&link);
   }
   link.shard = shard;
   if (link.in_flight.empty()) link.busy_since = now;
@@ -401,7 +391,7 @@ void Sender::settle_as_not_run(Request& request, Instant now) {
     return is_refused ? refuse(request, resp::Reason::kInputEnded, now) : settle(request, "", now);
   }
   if (command.pinned_shard != kNoShard) return settle(request, kShardLostSlots, now);
-  refuse(request, resp::Reason::kWatchFailed, now);
+  refuse(request, resp::Reason::kCancelled, now);
 }
 
 void Sender::settle(Request& request, std::string_view reply, Instant now) {
@@ -412,7 +402,6 @@ void Sender::settle(Request& request, std::string_view reply, Instant now) {
     parts_.dialler.host.note_slow(describe_slow(request, reply, map_, now, stalled));
   if (command.is_ordered()) origin.order.remove(request);
   Tags::settle(request);
-  if (command.carrier == Command::Carrier::kWatched) parts_.pool.end_watch(origin);
   origin.pace.note_answer(reply.size(), now);
   origin.remove_request(command);
   if (command.tracked && reply.starts_with('-')) [[unlikely]]

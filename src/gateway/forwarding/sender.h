@@ -41,7 +41,7 @@ class Sender {
 
  private:
   ShardIndex shard_for(const Request& request) const;
-  bool must_not_run(Request& request, ShardIndex shard);
+  bool must_not_run(Request& request) const;
   bool lost_its_slots(const Command& command) const;
   void pass_on_shedding(Request& first, ShardIndex shard, Instant now) const;
   void count_death(Request& request) const;
