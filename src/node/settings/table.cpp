@@ -122,8 +122,8 @@ constexpr Setting kSettings[] = {
      "expiry.",
      kLive},
     {"client-memory", Bytes{&S::client_memory, 1 << 20, 15}, "auto",
-     "The most memory for all clients' buffers. Past it, the largest client is closed. `auto` is 15% of the "
-     "node's share.",
+     "The most memory for all clients' buffers and TLS sessions. Past it, the largest client is closed. "
+     "`auto` is 15% of the node's share.",
      kLive},
     {"scan-moved-slots", Switch{&S::scan_moved_slots}, "yes",
      "Whether SCAN at a node also lists the slots that have left it, and KEYS is refused there, so that a "
