@@ -28,6 +28,8 @@ Only the last option was built. It changes the users of a server that is not our
 
 - The first version gave the migration's user every right. A test then showed a migration writing keys that its own login was denied, so that user now copies the login's rules.
 - Redis 7.0 lists the same rights in a changing order. The first version took that for an operator's change, and left the user `default` unable to write.
+- A model tester then showed that my mend for that, which ignored the order, left users without their writes from Redis 7.2 on, where the order decides. Only single commands are now sorted.
+- The same tester found a loss. I had let the lock excuse deletions at a failover as expiries, and a user counted as locked once its rights were kept. A script that set the user again, as Ansible does, thus got a deletion past both checks. The excuse is gone, and each audit compares each user's present rules.
 
-The counts stay beside the lock, since a restart lifts it. With the lock, a key that expires just before a failover no longer fails the migration.
+The counts stay beside the lock, since a restart or an operator can lift it. On Redis 7.0, taking a write command from a locked user leaves no trace, so the release gives that command back.
 The rule has no Spin model. `tests/migration/test_target_lock.py` and `test_a_deletion_that_a_failover_lost_excuses_no_stray_one` failed on 0.3.1.

@@ -103,7 +103,13 @@ Action define_accept(Arguments& arguments) {
     const migrate::Side side(client::parse_address(target->address), target->load_access(),
                              migrate::Side::Use::kTarget);
     if (!side.is_quorate()) {
-      const bool was_locked = migrate::release_any_lock(side);
+      const auto [was_locked, out_of_reach] = migrate::release_any_lock(side);
+      if (!out_of_reach.empty()) {
+        throw std::runtime_error(
+            out_of_reach.front().text() +
+            " is out of reach, and may still refuse writes. The servers that answered are "
+            "released. Run this again when that one is back");
+      }
       fmt::print("{} at {}.\n", was_locked ? "The users have their rights back" : "No migration holds a lock",
                  target->address);
     } else if (const SlotSet slots = migrate::accept(side, kPatience); slots.empty()) {

@@ -65,6 +65,45 @@ def test_a_password_or_a_right_that_is_taken_meanwhile_stays_taken(make_peers, o
     assert peer.call("ACL", "DRYRUN", "rotated", "SET", "bill:1", 1) == "OK"
 
 
+@pytest.mark.parametrize(
+    "rules", [["-@write", "+@fast"], ["+@all", "-@write", "+@stream"]], ids=["fast", "stream"]
+)
+def test_rights_that_depend_on_their_order_come_back(make_peers, ours, follow, rules):
+    (peer,) = make_peers()
+    assert peer.call("ACL", "SETUSER", "quorate-migrate-prod", "on", "~*", *rules) == "OK"
+    ready(follow, ours, [peer]).finish()
+    assert peer.call("ACL", "DRYRUN", "quorate-migrate-prod", "XADD", "k", "*", "f", "v") == "OK"
+
+
+@pytest.mark.parametrize("seen", [True, False], ids=["seen", "unseen"])
+def test_a_user_that_is_set_again_gets_no_deletion_past_a_failover(make_peers, ours, follow, seen):
+    old, heir = make_peers(replicas=1)
+    define = ("ACL", "SETUSER", "billing", "on", ">word", "~*", "+@all")
+    assert old.call(*define) == heir.call(*define) == "OK"
+    migration = ready(follow, ours, [old])
+    if seen:
+        assert old.call(*define) == "OK"
+        wait_until(lambda: old.call("ACL", "DRYRUN", "billing", "UNLINK", "bill:1") != "OK", "the lock")
+        migration.finish()
+        assert as_billing(old, ("UNLINK", "bill:1")) == [1]
+        return
+    migration.pause()
+    assert old.call(*define) == "OK" and as_billing(old, ("UNLINK", "bill:1"), ("WAIT", 1, 0)) == [1, 1]
+    old.kill()
+    assert heir.call("REPLICAOF", "NO", "ONE") == "OK"
+    migration.resume()
+    wait_until(lambda: not migration.running or heir.call("EXISTS", "bill:1"), "an outcome")
+    assert heir.call("EXISTS", "bill:1") == 0 and migration.wait_down() == 1
+
+
+def test_accept_names_a_server_that_may_stay_locked(make_peers, ours, follow):
+    primary, replica = make_peers(replicas=1)
+    ready(follow, ours, [primary]).kill()
+    replica.pause()
+    done = quorate("accept", primary.address, check=False)
+    assert done.returncode == 1 and replica.address in done.stderr and primary.call("SET", "k", 1) == "OK"
+
+
 def test_a_new_user_is_locked_too_and_a_saved_lock_does_not_return(make_peers, ours, follow, folder):
     (folder / "users.acl").touch()
     (peer,) = make_peers(aclfile=folder / "users.acl")

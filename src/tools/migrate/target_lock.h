@@ -2,15 +2,18 @@
 // Each server keeps its users' earlier rights in disabled users, so any later run can give them back.
 #pragma once
 
+#include "tools/migrate/acl_rights.h"
 #include "tools/migrate/servers.h"
 
 namespace quorate::migrate {
+
+using LockedForms = std::map<Rights, Rights>;  // What the lock leaves of each user's rights.
 
 // Its methods act on the servers that answered the last look, and throw client::Error.
 class TargetLock {
  public:
   enum class State {
-    kAbsent,  // The server is new to the migration, has restarted, or has a new user.
+    kAbsent,  // The server is new to the migration, has restarted, or has a new or changed user.
     kWhole,
     kTaken,  // By a later migration, or by quorate accept.
   };
@@ -20,7 +23,7 @@ class TargetLock {
   // False, with nothing changed, if a server keeps its ACLs from the command's user.
   bool take(Servers& servers);
   bool is_held() const { return held_; }
-  State state_at(Servers::Server& server) const;
+  State state_at(Servers::Server& server);
   void extend_to(Servers::Server& server);
   void release(Servers& servers);
   void log_in(client::Client& writer) const;  // Safe from any thread.
@@ -30,9 +33,13 @@ class TargetLock {
   const std::string password_;
   bool held_ = false;
   std::set<std::string> locked_runs_;
+  std::map<std::string, LockedForms> locked_forms_;  // By run, since releases list rights differently.
 };
 
-// Releases the lock of any migration. Returns whether there was one.
-bool release_any_lock(const Side& side);
+struct Release {
+  bool found = false;
+  std::vector<Address> out_of_reach;  // They may still have it.
+};
+Release release_any_lock(const Side& side);
 
 }  // namespace quorate::migrate

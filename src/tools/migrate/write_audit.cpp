@@ -110,6 +110,7 @@ void WriteAudit::audit() {
   servers_.look();
   own_.with_none_in_flight([&] {
     const std::map<Address, Reading> readings = read_servers();
+    const std::vector<Servers::Server*> open = check_lock(readings);
     std::map<std::string, const Reading*> primaries;  // By stream.
     for (const auto& [server, reading] : readings) {
       if (!baselines_.empty()) judge(server, reading);
@@ -124,20 +125,28 @@ void WriteAudit::audit() {
         baseline = {reading};  // Any of the migration's writes may have yet to reach it.
       }
     }
-    if (lock_.is_held()) keep_lock(readings);
+    // A target that others have written to, or have taken, may be in use, so the lock spreads no further
+    // there.
+    if (!strays_.empty()) return;
+    for (Servers::Server* server : open) lock_.extend_to(*server);
   });
   audited_at_ = began;
 }
 
-// A target that others have written to, or have taken, may be in use, so the lock spreads no further there.
-void WriteAudit::keep_lock(const std::map<Address, Reading>& readings) {
+// Returns the servers that lack the lock, or a part of it.
+std::vector<Servers::Server*> WriteAudit::check_lock(const std::map<Address, Reading>& readings) {
   std::vector<Servers::Server*> open;
   for (auto& [address, server] : servers_.all()) {
-    if (!server.client || !readings.contains(address)) continue;
+    if (!lock_.is_held() || !server.client || !readings.contains(address)) continue;
+    const Reading& reading = readings.at(address);
     const TargetLock::State state = lock_.state_at(server);
     if (state == TargetLock::State::kAbsent) open.push_back(&server);
-    if (state == TargetLock::State::kWhole && readings.at(address).led)
-      locked_streams_.insert(readings.at(address).stream);
+    if (reading.led && state == TargetLock::State::kWhole) {
+      locked_streams_.insert(reading.stream);
+    } else if (reading.led) {
+      locked_streams_.erase(reading.stream);
+      locked_streams_.erase(reading.parent);
+    }
     if (state == TargetLock::State::kTaken) {
       strays_.try_emplace(address,
                           fmt::format("{} no longer belongs to this migration, as after quorate accept "
@@ -145,8 +154,7 @@ void WriteAudit::keep_lock(const std::map<Address, Reading>& readings) {
                                       address.text()));
     }
   }
-  if (!strays_.empty()) return;
-  for (Servers::Server* server : open) lock_.extend_to(*server);
+  return open;
 }
 
 void WriteAudit::judge(const Address& server, const Reading& now) {
@@ -170,9 +178,7 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
   const bool led_throughout = now.led && before.reading.led && now.stream == before.reading.stream;
   // A write of the migration's that a failover has lost leaves room in the counts for a stray one.
   const bool promoted = now.led && !restarted && !now.parent.empty() && now.parent != before.reading.parent;
-  const bool was_locked =
-      !restarted && locked_streams_.contains(promoted ? now.parent : before.reading.stream);
-  if (promoted && !was_locked) {
+  if (promoted && !locked_streams_.contains(now.parent)) {
     strays_.try_emplace(
         server,
         fmt::format("another client may have written to slots {:.80} of the target, which failed over to "
@@ -186,13 +192,13 @@ void WriteAudit::judge(const Address& server, const Reading& now) {
     const std::uint64_t sent = calls_of(own, name) - calls_of(before.own, name);
     if (ran > sent && (led_throughout || !own_.may_cause(name))) names.push_back(name);
   }
-  // A replica counts its primary's expiries as deletions, so only the lock can rule out a client's.
+  if (names.empty()) return;
+  unexplained_ = unexplained_ | *slots;
+  // A replica cannot tell its primary's expiries from a client's deletions, so neither can be ruled out.
   const auto deletes = [](const std::string& name) {
     return name == "del" || name == "unlink" || name == "hdel";
   };
   const bool may_be_expiry = !led_throughout && std::ranges::all_of(names, deletes);
-  if (names.empty() || (may_be_expiry && was_locked)) return;
-  unexplained_ = unexplained_ | *slots;
   strays_.insert_or_assign(
       server,
       fmt::format("another client has written to slots {:.80} of the target, at {}, with {:.200}{}",

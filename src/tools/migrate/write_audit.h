@@ -54,7 +54,7 @@ class WriteAudit {
   std::map<Address, Reading> read_servers();
   void audit();
   void judge(const Address& server, const Reading& now);
-  void keep_lock(const std::map<Address, Reading>& readings);
+  std::vector<Servers::Server*> check_lock(const std::map<Address, Reading>& readings);
 
   const Side& side_;
   OwnWrites own_;
