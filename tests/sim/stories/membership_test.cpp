@@ -1,6 +1,5 @@
 #include "sim/stories/membership.h"
 
-#include "cluster/wire/datagram.h"
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -11,13 +10,7 @@ using cluster::Released;
 
 // As if the rebalancer had sent it.
 void direct(Story& story, NodeNumber node, const cluster::Message& message) {
-  const cluster::Map& map = story.process(story.primary(2))->agent().map();
-  const cluster::NodeEntry& self = map.self();
-  const cluster::Header header{map.cluster,       self.id,          self.run,          self.version,
-                               map.roll().number, map.roll().level, self.highest_level};
-  const NodeId id = story.machine(node).folder.id;
-  story.process(node)->receive(
-      self.address, cluster::make_datagram(cluster::key_of(id), encoded(header), encoded(message)));
+  story.deliver(story.primary(2), node, message);
 }
 
 void assign(Story& story, NodeNumber node, std::uint16_t shard) {

@@ -41,6 +41,18 @@ void cut_stream(Story& story, NodeNumber primary, NodeNumber replica) {
 
 enum class Barred { kTellers, kRelays };
 
+// As each relay does when a check comes by way of it, which only a sample's does by itself.
+void share_refusals(Story& story, const Nodes& relays, NodeNumber victim, const std::vector<Seat>& seats) {
+  const cluster::NodeEntry& suspect = story.process(victim)->agent().map().self();
+  for (const NodeNumber relay : relays) {
+    for (const Seat& seat : seats) {
+      const NodeNumber voter = story.number_of(seat.node);
+      if (voter != relay && voter != victim && story.machine(voter).host == story.machine(relay).host)
+        story.deliver(relay, voter, cluster::Finding{suspect.id, suspect.run, true});
+    }
+  }
+}
+
 // The first voter of each host is its teller, and the one with the lowest id is its relay. A firewall drops
 // or refuses whatever they and the replicas send to a primary. Most voters can still reach that primary.
 void bar_a_primary_to_one_voter_of_each_host(Barred voters, bool refusing) {
@@ -73,6 +85,7 @@ void bar_a_primary_to_one_voter_of_each_host(Barred voters, bool refusing) {
                       fmt::format("{} of {} voters were cut off", hosts.size(), seats.size())};
     for (const NodeNumber node : refusing ? barred : Nodes())
       story.process(node)->refused(story.machine(victim).address);
+    if (voters == Barred::kRelays && refusing) share_refusals(story, barred, victim, seats);
   }
   EXPECT_GT(story.events("suspect"), 0);
   story.heal();

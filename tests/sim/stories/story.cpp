@@ -1,6 +1,7 @@
 #include "sim/stories/story.h"
 
 #include <cstdlib>
+#include "cluster/wire/datagram.h"
 
 namespace quorate::sim {
 namespace {
@@ -71,6 +72,16 @@ NodeNumber Story::await(std::string_view moment, NodeNumber node) {
   on_moment = nullptr;
   if (!came) throw Violation{"the moment never came", std::string(moment)};
   return found;
+}
+
+void Story::deliver(NodeNumber from, NodeNumber to, const cluster::Message& message) {
+  const cluster::Map& map = process(from)->agent().map();
+  const cluster::NodeEntry& self = map.self();
+  const cluster::Header header{map.cluster,       self.id,          self.run,          self.version,
+                               map.roll().number, map.roll().level, self.highest_level};
+  const NodeId id = machine(to).folder.id;
+  process(to)->receive(self.address,
+                       cluster::make_datagram(cluster::key_of(id), encoded(header), encoded(message)));
 }
 
 void Story::heal() {

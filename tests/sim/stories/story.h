@@ -63,6 +63,7 @@ class Story : public World {
   static Packets kinds() {
     return ((1ULL << cluster::Message(Messages{}).index()) | ...);
   }
+  void deliver(NodeNumber from, NodeNumber to, const cluster::Message& message);  // At once.
   // Restarts the dead and mends the network. The cluster must return to full strength, with nothing lost.
   void heal();
 
