@@ -8,12 +8,13 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from harness import wait_until
 from test_sealed_folders import assert_refused
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 RING_PATH_BYTES = 4096
 
-RELEASES = ["56c292e", "1ca9f06", "119f35b", "2a5bf06c"]
+RELEASES = ["56c292e", "1ca9f06", "119f35b", "2a5bf06c", "37006988"]
 SEALED = RELEASES[3:]
 
 
@@ -78,14 +79,16 @@ def test_folders_open_whole_and_again_once_rewritten(make_cluster, folder, rings
             accept_copied_folders(cluster)
         cluster.wait_healthy()
         check_answers(cluster, saved)
+        highest = cluster.nodes[0].admin("NODE")["protocol_level"]
         assert [node.id for node in cluster.nodes] == [old["id"] for old in recorded]
         assert {node["id"] for node in cluster.status()["nodes"]} == {old["id"] for old in recorded}
+        wait_until(lambda top=highest: cluster.status()["protocol_level"] == top, "the level to rise")
         assert not any("damaged" in node.log() for node in cluster.nodes)
         cluster.kill()
 
 
 @pytest.mark.parametrize(
-    ("release", "name"), [*((each, "backup") for each in RELEASES), ("2a5bf06c", "following")]
+    ("release", "name"), [*((each, "backup") for each in RELEASES), *((each, "following") for each in SEALED)]
 )
 def test_a_backup_is_restored_whole(make_cluster, folder, release, name):
     saved = unpack(release, name, folder)
