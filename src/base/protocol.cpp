@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <array>
+
 namespace quorate {
 namespace {
 
@@ -10,6 +12,11 @@ constexpr std::string_view kWayUp =
     "node, install this release, and start them";
 
 }  // namespace
+
+std::string releases_of(ProtocolLevel highest) {
+  constexpr std::array kNames{"0.1", "0.2.0", "0.2.1", "0.3.0", "0.3.1", "0.4"};
+  return highest < kNames.size() ? kNames[highest] : "a later release";
+}
 
 std::string why_cluster_too_old() {
   return fmt::format("its cluster is below protocol level 4, the lowest that this release speaks; {}",

@@ -16,6 +16,8 @@ inline constexpr ProtocolLevel kFifthProtocolLevel = 5;                      // 
 inline constexpr ProtocolLevel kLowestProtocolLevel = kFourthProtocolLevel;  // That this program speaks.
 
 ProtocolLevel highest_protocol_level();  // That this program knows.
+// The name that all releases share whose highest level is this, such as "0.4".
+std::string releases_of(ProtocolLevel highest);
 
 // Why a peer that knows only `peers` is refused where `needed` is in force, and what to do about it.
 std::string why_too_old(ProtocolLevel peers, ProtocolLevel needed);

@@ -58,6 +58,7 @@ def test_the_page_tells_a_failover_from_suspicion_to_the_first_write(make_cluste
     page.wait_for("#verdict", "Every shard has all its copies")
     assert (len(page.texts("#racks .primary")), len(page.texts("#racks .replica"))) == (3, 6)
     assert page.browser.get_log("browser") == []
+    page.wait_for("#figures", r"Releases9 on \d+\.\d+\.\d+Protocol level\d")
 
     old.kill()
     heir = cluster.wait_for_heir(0, old)

@@ -1,21 +1,29 @@
 """Upgrades to a later release, for which quorate_next stands, or with `make upgrade-test` from 0.3.1."""
 
+import hashlib
 import hmac
 import itertools
+import json
 import os
 import re
+import shutil
 import socket
 import struct
 import subprocess
 import time
 
 import pytest
-from harness import QUORATE, wait_until
+from harness import QUORATE, Error, quorate, wait_until
 from harness.network import cut, in_group, private_network
 from message_traffic import MessageTraffic
+from test_released_files import check_answers, unpack
 
 EARLIER = os.environ.get("QUORATE_EARLIER")
 OLD, NEW = (EARLIER, QUORATE) if EARLIER else (QUORATE, QUORATE + "_next")
+COUNT = "return redis.call('INCR', KEYS[1])"
+LIBRARY = (
+    "#!lua name=counts\nredis.register_function('count', function(k) return redis.call('INCR', k[1]) end)"
+)
 
 
 @pytest.fixture
@@ -89,11 +97,21 @@ def test_a_rack_dies_halfway_through_an_upgrade_and_both_gateways_carry_on(clust
         gateway.start()
     keys = [cluster.key(shard) for shard in range(3)]
     counts = itertools.count(1)
-    with gateways[0].connect() as old, gateways[1].connect() as new:
+    with gateways[0].connect() as old, gateways[1].connect() as new, MessageTraffic() as messages:
+        loaded = old.call("SCRIPT", "LOAD", COUNT)
+        assert old.call("FUNCTION", "LOAD", LIBRARY) == "counts"
+        for gateway in gateways:
+            messages.subscribe(gateway)
+            messages.publish(gateway)
 
         def count_at_both():
+            fresh = f"{COUNT} -- {time.time()}"
+            evaluated = hashlib.sha1(fresh.encode()).hexdigest()
+            scripts = [("EVALSHA", loaded), ("FCALL", "count"), ("EVAL", fresh), ("EVALSHA", evaluated)]
             for client in old, new:
-                assert client.pipeline([("INCR", key) for key in keys]) == [next(counts)] * 3
+                for words in [("INCR",), *((*script, 1) for script in scripts)]:
+                    assert client.pipeline([(*words, key) for key in keys]) == [next(counts)] * 3, words
+            messages.await_messages()
 
         for node in cluster.rack("rack-1") + cluster.rack("rack-2")[:1]:
             install(cluster, node, NEW)
@@ -108,9 +126,33 @@ def test_a_rack_dies_halfway_through_an_upgrade_and_both_gateways_carry_on(clust
             count_at_both()
         wait_until(lambda: min(levels(cluster)) > present, "the level to rise")
         count_at_both()
+        cluster.kill(cluster.rack("rack-1"))  # The old gateway now meets a failover at the new level.
+        count_at_both()
+        cluster.start(cluster.rack("rack-1"))
+        cluster.wait_healthy()
+        messages.check()
     traffic.wait_served()
     traffic.finish()
     cluster.wait_identical()
+
+
+def test_status_shows_each_nodes_release_and_the_level_in_force(cluster):
+    old, new = (quorate("--version", program=each).stdout.split()[1] for each in (OLD, NEW))
+    (present,) = levels(cluster)
+    first, *rest = cluster.nodes
+    releases = lambda: {node["id"]: node["release"] for node in first.admin("STATUS")["nodes"]}  # noqa: E731
+    cluster.program = NEW
+    install(cluster, first, NEW)
+    # Below level 5, only a node's highest level travels, and that gives no last digit of 0.4.
+    assert new.startswith(releases()[first.id]) and {releases()[node.id] for node in rest} == {old}
+    for node in first, rest[0]:
+        text = cluster.run("status", node.address, "--all").stdout
+        assert f"Protocol level {present} is in force" in text
+        assert re.search(rf"{rest[0].id}.* {old}\b", text)
+    for node in rest:
+        install(cluster, node, NEW)
+    wait_until(lambda: set(releases().values()) == {new} and min(levels(cluster)) > present, "one release")
+    assert f"is in force. 9 nodes run {new}.\n" in cluster.run("status", first.address).stdout
 
 
 def test_messages_are_delivered_or_their_subscribers_closed_throughout_an_upgrade(cluster):
@@ -276,3 +318,51 @@ def test_recover_goes_back_to_a_half_upgraded_side_or_says_to_upgrade(make_clust
         wait_until(
             lambda: re.search("The roll is recovered|upgrade this side", recover(others[0], [survivor]))
         )
+
+
+if EARLIER:
+
+    def test_an_older_running_cluster_is_refused_with_the_way_up(make_cluster, folder):
+        """Five nodes of 0.2.1 have been upgraded to 0.3.1, and the sixth is dead, so the level is still 2."""
+        saved = unpack("119f35b", "disk-stopped", folder)
+        cluster = make_cluster(shards=2, start=False)
+        cluster.program = OLD
+        recorded = json.loads((saved / "nodes.json").read_text())
+        for node, old in zip(cluster.nodes, recorded, strict=True):
+            node.rack, node.program = old["rack"], OLD
+            shutil.copytree(saved / old["id"], node.dir)
+        late = cluster.nodes.pop()
+        dead, upgraded, advice = recorded[-1]["id"], cluster.nodes[-1], "upgrade every node to 0.3.1 first"
+        cluster.start()
+        wait_until(lambda: len(cluster.status()["nodes"]) == 6 and levels(cluster) == {2})
+        for tool, *rest in [
+            ("status",),
+            ("reshard", "--shards", 1, "--yes"),
+            ("recover", "--yes"),
+            ("backup", folder / "backup"),
+        ]:
+            assert advice in quorate(tool, cluster.address, *rest, program=NEW, check=False).stderr, tool
+        gateway = cluster.add_gateway(start=False)
+        gateway.program = NEW
+        gateway.start(wait=False)
+        with gateway.connect() as client:
+            assert isinstance(client.call("SET", "a", 1), Error)
+
+        upgraded.kill()
+        upgraded.program = NEW
+        upgraded.start()
+        wait_until(lambda: "run release 0.3.1 on it" in upgraded.log(), "the node to say why")
+        assert re.search(f"{advice}.* {dead[:8]}", upgraded.log())
+
+        # The way on that the node gave.
+        upgraded.kill()
+        upgraded.program = OLD
+        upgraded.start()
+        cluster.nodes.append(late)
+        late.start()
+        wait_until(lambda: levels(cluster) == {4}, "the level to rise")
+        cluster.wait_healthy()
+        for node in cluster.nodes:
+            install(cluster, node, NEW)
+        check_answers(cluster, saved)
+        wait_until(lambda: gateway.call("SET", "a", 1) == "OK", "the gateway to serve")

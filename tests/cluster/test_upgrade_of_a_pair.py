@@ -36,6 +36,12 @@ def test_a_pair_confirms_writes_throughout_and_can_then_swap_roles(make_cluster,
             for node in cluster.nodes:
                 load.wait_for_more()
                 install(cluster, node, NEW)
+                if node is cluster.nodes[0]:  # Each node is a rack.
+                    lost = cluster.primary()
+                    lost.kill()
+                    load.wait_for_more()
+                    lost.start()
+                    cluster.wait_healthy()
             wait_until(lambda cluster=cluster: min(levels(cluster)) > present, "the level to rise")
             cluster.program = NEW
         load.wait_for_more()
@@ -53,8 +59,7 @@ def test_a_new_tool_does_not_stop_an_old_source_for_a_used_cluster(make_cluster)
     used.run("promote", used.address, "--source-gone", "--yes")
     used.run("unpair", used.address, "--yes")
     used.program = NEW
-    pairing = used.run("standby", used.address, "--of", source.address, check=False)
-    assert pairing.returncode == 0 or "Upgrade its nodes" in pairing.stderr
+    used.run("standby", used.address, "--of", source.address)
     assert source.call("SET", "a", "1") == "OK"
 
 

@@ -31,7 +31,8 @@ NodeEntry parse_entry(const Json& node) {
                   .first_run = node.at("first_run"),
                   .from_create = true,
                   .highest_level = level,
-                  .zone = node.value("zone", "")};
+                  .zone = node.value("zone", ""),
+                  .release = node.value("release", "")};
   if (!entry.valid()) throw Refused(fmt::format("a label is longer than {} bytes", kMaxLabel));
   if (!node.value("cluster", Json()).is_null())
     throw Refused(fmt::format("{} is in a cluster already", entry.name()));

@@ -28,6 +28,10 @@ bool survives_power_cut(const Map& map, const Record& record) {
          });
 }
 
+std::string release_of(const NodeEntry& entry) {
+  return entry.release.empty() ? releases_of(entry.highest_level) : entry.release;
+}
+
 class Report {
  public:
   Report(const LocalMap& map, bool isolated, const RollCall* failed_call)
@@ -274,6 +278,7 @@ class Report {
             {"seat", map_.roll().seats_run(entry.id, entry.run)},
             {"draining", entry.draining},
             {"leaving", entry.leaving},
+            {"release", release_of(entry)},
             {"protocol_level", entry.highest_level},
             {"disk_failing", entry.disk_failing}};
   }
@@ -339,6 +344,7 @@ Json describe_node(const LocalMap& map, const replication::Status& status, const
           {"incarnation", self.version.incarnation},
           {"version", self.version.change},
           {"first_run", self.first_run},
+          {"release", release_of(self)},
           {"protocol_level", self.highest_level},
           {"has_data", status.shard.has_value()},
           {"cluster", map.cluster ? Json(hex_id(map.cluster.value)) : Json()},

@@ -62,6 +62,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
   entry.zone = zone_;
+  // A node of level 4 would pass this version on without it.
+  entry.release = map_.formed() && map_.level() < kFifthProtocolLevel ? "" : release_;
   entry.stalled = facts.stalled;
   if (status.exposed) entry.exposed = status.exposed;
   entry.resealing = facts.resealing;
@@ -120,7 +122,8 @@ void OwnEntry::refresh(const OwnFacts& facts) {
                         entry.exposed != shown.exposed;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
                        entry.unmarked != shown.unmarked || entry.zone != shown.zone ||
-                       entry.tail != shown.tail || entry.vitals.problems != shown.vitals.problems ||
+                       entry.release != shown.release || entry.tail != shown.tail ||
+                       entry.vitals.problems != shown.vitals.problems ||
                        entry.vitals.stand_in_port != shown.vitals.stand_in_port;
   owed_ = std::max(owed_, pressing  ? Audience::kEveryoneNow
                           : notable ? Audience::kEveryone

@@ -71,6 +71,7 @@ class OwnEntry {
   bool pressing_ = false;  // The broadcast that is due cannot wait for a bulletin.
   NodeEntry published_ = map_.self();
   const std::string zone_ = published_.zone;
+  const std::string release_ = published_.release;
   Audience owed_ = Audience::kEveryone;
   Instant broadcast_at_ = kNever;
   Instant next_broadcast_{};  // At the earliest.

@@ -109,11 +109,12 @@ struct NodeEntry {
   // (F6).
   Tenure exposed;
   bool resealing = false;  // As in IdleData, and no primary admits its copy meanwhile.
+  std::string release;     // Such as "0.4.0". It is empty below level 5.
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
                  from_create, burial, highest_level, stalled, can_succeed, ack_after, unmarked, tail,
-                 tail_standing, zone, exposed, resealing)
+                 tail_standing, zone, exposed, resealing, release)
   static constexpr std::size_t kFormat1Fields = 17;
   void complete_format_1() {
     first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);
@@ -124,8 +125,8 @@ struct NodeEntry {
     return liveness <= Liveness::kForgotten && activity <= Activity::kRebuilding &&
            tail_standing <= Standing::kTrusted && (!shard || shard->value < kMaxShards) &&
            burial < (1ULL << 62) &&
-           std::max({address.host.size(), address.bus_host.size(), host.size(), rack.size(), zone.size()}) <=
-               kMaxLabel;
+           std::max({address.host.size(), address.bus_host.size(), host.size(), rack.size(), zone.size(),
+                     release.size()}) <= kMaxLabel;
   }
   friend bool operator==(const NodeEntry&, const NodeEntry&) = default;
 };

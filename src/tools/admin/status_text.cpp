@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "base/protocol.h"
 #include "tools/admin/table.h"
 
 namespace quorate::tools {
@@ -95,12 +96,27 @@ std::string racks_text(const Json& status) {
   return table(rows);
 }
 
+// A node of 0.3.1 gives only the levels.
+std::string release_of(const Json& node) {
+  return node.value("release", releases_of(node.at("protocol_level")));
+}
+
+std::string releases_text(const Json& status) {
+  std::map<std::string, std::size_t> counts;
+  for (const Json& node : status.at("nodes")) ++counts[release_of(node)];
+  std::string text = fmt::format("Protocol level {} is in force.", shown(status.at("protocol_level")));
+  for (const auto& [release, count] : counts)
+    text += fmt::format(" {} {} {}.", count, count == 1 ? "node runs" : "nodes run", release);
+  return text + '\n';
+}
+
 std::string nodes_text(const Json& status) {
-  std::vector<Row> rows{{"NODE", "ADDRESS", "RACK", "HOST", "ROLE", "SHARD", "PHASE", "NOTES"}};
+  std::vector<Row> rows{{"NODE", "ADDRESS", "RACK", "HOST", "ROLE", "SHARD", "PHASE", "RELEASE", "NOTES"}};
   for (const Json& node : status.at("nodes")) {
     Row& row = rows.emplace_back();
     for (const char* field : {"id", "address", "rack", "host", "role", "shard", "phase"})
       row.push_back(shown(node.at(field)));
+    row.push_back(release_of(node));
     std::string& notes = row.emplace_back();
     for (const std::string flag : {"seat", "failed", "draining", "leaving", "disk_failing"}) {
       if (node.at(flag)) notes += flag + ' ';
@@ -163,6 +179,7 @@ std::string status_text(const Json& status, bool all) {
       shown(status.at("epoch")));
   text += fmt::format("Roll {} has {} of {} voters live, and needs {}.\n", shown(roll.at("number")),
                       shown(roll.at("live")), roll.at("seats").size(), shown(roll.at("majority")));
+  text += releases_text(status);
   if (const int gateways = status.value("gateways", 0); gateways > 0)
     text += fmt::format("{} connected.\n",
                         gateways == 1 ? "1 gateway is" : fmt::format("{} gateways are", gateways));

@@ -33,6 +33,8 @@ function drawFigures(status) {
     "Shards with all copies": `${whole} of ${status.shards.length}`,
     "Live nodes": `${live} of ${status.nodes.length}`,
     "Live voters": `${status.roll.live} of ${status.roll.seats.length}, ${status.roll.majority} needed`,
+    Releases: [...grouped(status.nodes, (node) => node.release)].map(([release, nodes]) => `${nodes.length} on ${release}`).join(", "),
+    "Protocol level": `${status.protocol_level}`,
   };
   if (status.reshard) {
     figures.Resharding = `to ${counted(status.reshard.shards, "shard")}, ${counted(status.reshard.slots_left, "slot")} left`;
@@ -89,8 +91,8 @@ function drawDetails(status, shard, nodes) {
     if (shard.move) facts.push(`It is moving slots to shard ${shard.move.to}`);
     facts.push(...status.problems.filter((problem) => problem.shard === shard.shard).map((problem) => problem.text));
   }
-  const rows = nodes.map((node) => [node.address, node.id.slice(0, 8), rackName(node.rack), node.host, node.role, notesOn(node)]);
-  fill("details", facts.map((fact) => element("p", {}, fact)), table(["Address", "Id", "Rack", "Host", "Role", "State"], rows));
+  const rows = nodes.map((node) => [node.address, node.id.slice(0, 8), rackName(node.rack), node.host, node.role, node.release, notesOn(node)]);
+  fill("details", facts.map((fact) => element("p", {}, fact)), table(["Address", "Id", "Rack", "Host", "Role", "Release", "State"], rows));
 }
 
 // The state speaks only of copies, so a problem can make the verdict worse.
