@@ -345,6 +345,7 @@ if EARLIER:
         gateway = cluster.add_gateway(start=False)
         gateway.program = NEW
         gateway.start(wait=False)
+        wait_until(lambda: advice in gateway.log(), "the gateway to say why")
         with gateway.connect() as client:
             assert isinstance(client.call("SET", "a", 1), Error)
 

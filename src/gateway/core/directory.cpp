@@ -163,8 +163,10 @@ void Directory::take(Watch& link, std::string_view bytes) {
   }
   std::optional<FetchedMap> fetched = FetchedMap::parse(reply);
   if (!fetched) return lose(link, "its map is malformed", false);
-  if (const std::string_view fault = dialler_.check_cluster(*fetched); !fault.empty())
+  if (const std::string_view fault = dialler_.check_cluster(*fetched); !fault.empty()) {
+    dialler_.complain(link.node(), fault);
     return lose(link, fault, false);
+  }
   link.asked_at = kNever;
   map_.learn_replaced(fetched->replaced);
   if (!fetched->shards.empty()) map_.learn_all(fetched->shards, std::move(fetched->spares));
