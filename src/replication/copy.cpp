@@ -75,6 +75,18 @@ Instant Copy::turn(Instant now, bool contested) {
   return now < snapshot_after_ ? std::min(next, snapshot_after_) : next;
 }
 
+// A primary applies ahead of the commit mark and a follower behind it, so those two have no order.
+void Copy::check_offsets() const {
+  if (loader_) return;
+  QUORATE_CHECK(stream_.backlog.start() <= stream_.applied && stream_.applied <= end());
+  QUORATE_CHECK(stream_.backlog.start() <= logged_ && logged_ <= end());
+  QUORATE_CHECK(synced_ <= logged_);
+  QUORATE_CHECK(logged_commit_ <= stream_.commit && stream_.commit <= end());
+  QUORATE_CHECK(in_snapshot_ <= stream_.applied);
+  QUORATE_CHECK(!lone_writes_ || lone_writes_->from <= end());
+  QUORATE_CHECK(tail_.facts().start <= tail_.synced_end() && tail_.synced_end() <= tail_.facts().end);
+}
+
 // A copy with no snapshot serves nothing and is not admitted, so its first one cannot wait for a second copy.
 // While an eligible copy may take over without the lone writes, it holds them and calls none committed.
 void Copy::publish_snapshot(bool contested) {

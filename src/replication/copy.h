@@ -68,6 +68,8 @@ class Copy {
 
   // Loads and compacts. `contested` is the View's. Returns when to call again.
   Instant turn(Instant now, bool contested);
+  // Aborts unless its offsets are in the order that every role relies on.
+  void check_offsets() const;
   void compact() { compaction_asked_ = true; }
   Compaction compaction() const {
     return !snapshotter_.idle() && !partial_ ? Compaction::kRunning

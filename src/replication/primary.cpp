@@ -263,6 +263,7 @@ Instant Primary::turn(Instant now) {
   next = std::min({next, followers_.turn(inbound_ && inbound_->active(now), now), rounds_.due(),
                    doubt_own_disk(now), now + context_.timing().heartbeat});
   trim(now);
+  rounds_.check_offsets();
   return std::min(next, hold_writes(now));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/testing.h"
 
 namespace quorate::replication {
@@ -106,6 +107,13 @@ bool Rounds::seal(Instant now) {
   sealed_end_ = copy.end();
   sealed_at_ = now;
   return true;
+}
+
+void Rounds::check_offsets() const {
+  const Stream& stream = context_.copy.stream();
+  QUORATE_CHECK(shown_ <= stream.commit && stream.commit <= sealed_end_ && sealed_end_ <= stream.end());
+  QUORATE_CHECK(must_sync_ <= sealed_end_);
+  QUORATE_CHECK(committed_ <= confirmed_ && confirmed_ <= sealed());
 }
 
 Instant Rounds::heartbeat_at() const {

@@ -49,6 +49,9 @@ class Rounds {
   // Takes how far the whole wait set has acknowledged and synced, and releases the replies that this allows.
   void confirm(Round acknowledged, Offset synced, Instant now);
 
+  // As Copy::check_offsets, with the rounds.
+  void check_offsets() const;
+
   // Until when it would seal nothing, whatever commands ran.
   Instant rests_until() const;
   // Each acknowledgement wakes two processes. So while rounds are paced and most clients read, followers
