@@ -32,6 +32,7 @@ void Primary::view_changed(Instant now) {
   const View& view = *context_.view;
   rounds_.view_changed();
   followers_.view_changed(now);
+  voters_asked_ = {};  // The agent drops the question under a record that has no eligible copy.
 
   if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + context_.timing().keep_backlog_for;
   if (view.in_sync.size() >= view.copies) keep_backlog_until_ = {};
