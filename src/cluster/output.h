@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "cluster/routing.h"
 #include "cluster/state/event.h"
+#include "cluster/state/median_clock.h"
 #include "cluster/state/record.h"
 #include "replication/control.h"
 
@@ -86,11 +87,12 @@ struct Output {
   // The cluster's time less the monotonic clock, once the agent has been told the wall clock. Publish it
   // before `orders`.
   std::optional<Duration> cluster_offset;
-  bool time_confirmed = false;           // By other hosts. Then it may be noted, for Boot::time.
-  bool own_clock = false;                // To be noted with it.
-  bool time_known = true;                // Otherwise no deadline may be read or set.
-  std::optional<RoutingUpdate> routing;  // Pass it on before `orders`.
-  Instant wake_at = kNever;              // Call Agent::turn again by then.
+  std::optional<TimeBounds> time_bounds;  // Of that offset.
+  bool time_confirmed = false;            // By other hosts. Then it may be noted, for Boot::time.
+  bool own_clock = false;                 // To be noted with it.
+  bool time_known = true;                 // Otherwise no deadline may be read or set.
+  std::optional<RoutingUpdate> routing;   // Pass it on before `orders`.
+  Instant wake_at = kNever;               // Call Agent::turn again by then.
   // For the simulator's checks: what this node's ballots claimed, and what they chose.
   std::vector<Proposal> claimed;
   std::vector<Record> chosen;

@@ -12,9 +12,19 @@ constexpr Duration kPauseInFreeing = 250us;
 // Expiry makes up for this much of a long turn, so that it keeps pace with a node that is never idle.
 constexpr Duration kMaxExpiryArrears = 1ms;
 
+std::optional<feed::Doubt> doubt_of_time() {
+  const std::optional<os::TimeError> error = os::cluster_time_error();
+  if (!error) return std::nullopt;
+  const auto millis = [](Duration span) {
+    return static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(span).count());
+  };
+  return feed::Doubt{millis(error->later), millis(error->earlier)};
+}
+
 }  // namespace
 
 Instant Upkeep::tick(Instant now) {
+  replica_.set_time_doubt(doubt_of_time());
   if (now >= next_session_sweep_) sweep_sessions(now);
   while (now >= next_expiry_ && replica_.leading()) expire(now);
   if (data_.free_in_pace()) return now + kPauseInFreeing;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "os/clock.h"
 
@@ -14,6 +15,8 @@ namespace cluster_time_detail {
 inline constexpr std::int64_t kUnknown = INT64_MIN;
 inline std::atomic<std::int64_t> offset_us = kUnknown;
 inline std::atomic<bool> known = true;
+inline std::atomic<std::int64_t> earliest_us = kUnknown;
+inline std::atomic<std::int64_t> latest_us = kUnknown;
 
 }  // namespace cluster_time_detail
 
@@ -21,6 +24,12 @@ inline std::atomic<bool> known = true;
 inline void set_cluster_offset(Duration offset, bool known) {
   cluster_time_detail::offset_us = offset.count();
   cluster_time_detail::known = known;
+}
+
+// The same offset is known to lie between these.
+inline void set_cluster_bounds(Duration earliest, Duration latest) {
+  cluster_time_detail::earliest_us = earliest.count();
+  cluster_time_detail::latest_us = latest.count();
 }
 
 // False while the cluster's time rests on one unchecked clock. Ask before reading the time.
@@ -56,6 +65,19 @@ inline Duration wall_offset() {
 inline Duration clock_error() {
   const std::int64_t offset = cluster_time_detail::offset_us;
   return offset == cluster_time_detail::kUnknown ? 0us : wall_offset() - Duration(offset);
+}
+
+// How much later and how much earlier the median of the hosts' clocks may be than cluster_micros() says.
+struct TimeError {
+  Duration later;
+  Duration earlier;
+};
+
+inline std::optional<TimeError> cluster_time_error() {
+  const std::int64_t latest = cluster_time_detail::latest_us, earliest = cluster_time_detail::earliest_us;
+  if (latest == cluster_time_detail::kUnknown) return std::nullopt;
+  const std::int64_t used = time_between(wall_offset().count(), cluster_time_detail::offset_us);
+  return TimeError{std::max(Duration(latest - used), 0us), std::max(Duration(used - earliest), 0us)};
 }
 
 }  // namespace quorate::os

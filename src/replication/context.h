@@ -60,7 +60,8 @@ struct Context {
   bool short_of_memory = false;
   StreamRoom stream_room;
   feed::Millis time = 0;  // As ShardCopy::set_time.
-  Round last_round;       // The last one sealed, in any tenure.
+  std::optional<feed::Doubt> time_doubt;
+  Round last_round;  // The last one sealed, in any tenure.
 };
 
 }  // namespace quorate::replication

@@ -148,7 +148,7 @@ void Primary::note_reader(Instant now) {
 void Primary::mark_as_followed(Instant now) {
   if (!rounds_.followed() || context_.copy.stream().marks.followed() || context_.time == 0) return;
   if (admits(true, now) == Gate::kOpen && shortage_ == Shortage::kNone)
-    rounds_.mark(feed::TimeMark{context_.time, true});
+    rounds_.mark(feed::TimeMark{context_.time, true, context_.time_doubt});
 }
 
 // Returns the oldest part of the stream to keep in memory for feeds. One that is further behind reads the

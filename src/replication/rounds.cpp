@@ -66,7 +66,7 @@ Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
   crowd_ += confirmed_ < sealed() ? 1 : 0;
   if (!entries.empty()) {
     if (std::exchange(marked_time_, context_.time) != context_.time)
-      mark(feed::TimeMark{marked_time_, followed_});
+      mark(feed::TimeMark{marked_time_, followed_, context_.time_doubt});
     imager_ ? imager_->executed(entries) : copy.executed(entries);
     recent_writes_.note(keys, copy.end());
     return {sealed().next(), copy.end()};

@@ -10,6 +10,7 @@
 #include "replication/dataset.h"
 #include "replication/disk.h"
 #include "replication/export.h"
+#include "replication/feed/marks.h"
 #include "replication/gate.h"
 #include "replication/host.h"
 #include "replication/options.h"
@@ -52,6 +53,7 @@ class ShardCopy {
   // The cluster's time in milliseconds, with which a primary marks its stream. It is read after the requests
   // that it dates have come. Zero leaves the stream without marks.
   void set_time(std::int64_t time);
+  void set_time_doubt(std::optional<feed::Doubt> doubt);  // The marks state it.
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
   Shortage shortage() const;  // None unless it leads.

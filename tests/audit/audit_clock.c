@@ -1,4 +1,5 @@
-// Preloaded into a node or gateway, it adds to the wall clock the seconds that the file AUDIT_CLOCK holds.
+// Preloaded into a node or gateway, it adds to the wall clock the seconds that the file AUDIT_CLOCK holds,
+// and any nanoseconds that follow them there.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -14,7 +15,7 @@ static int (*true_time)(clockid_t, struct timespec*);
 
 __attribute__((constructor)) static void start(void) {
   int file = open(getenv("AUDIT_CLOCK"), O_RDONLY);
-  step = mmap(NULL, sizeof *step, PROT_READ, MAP_SHARED, file, 0);
+  step = mmap(NULL, 2 * sizeof *step, PROT_READ, MAP_SHARED, file, 0);
   close(file);
   true_time = dlsym(RTLD_NEXT, "clock_gettime");
 }
@@ -22,7 +23,10 @@ __attribute__((constructor)) static void start(void) {
 int clock_gettime(clockid_t clock, struct timespec* now) {
   if (!true_time) return syscall(SYS_clock_gettime, clock, now);
   int result = true_time(clock, now);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += *step;
+  if (clock != CLOCK_REALTIME && clock != CLOCK_REALTIME_COARSE) return result;
+  long nanoseconds = now->tv_nsec + step[1];
+  now->tv_sec += step[0] + nanoseconds / 1000000000;
+  now->tv_nsec = nanoseconds % 1000000000;
   return result;
 }
 

@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import random
+import re
 import subprocess
 import time
 
@@ -15,8 +16,8 @@ from audit_wire import Client
 MOMENTS = 6
 
 
-def check_moment(ops, contents, moment):
-    """The contents have each write that was acknowledged before the moment, and none that was sent later."""
+def check_moment(ops, contents, moment, shortfall=0):
+    """The contents have each write that was acknowledged before the moment's shortfall, and none that was sent later."""
     kept = {token for (_, kind), tokens in contents.items() if kind in TOKEN_KINDS for token in tokens}
     for op in ops:
         if op.token in kept and op.start > moment:
@@ -25,7 +26,7 @@ def check_moment(ops, contents, moment):
             op.token
             and op.kind in TOKEN_KINDS
             and op.outcome == "ok"
-            and op.end < moment
+            and op.end < moment - shortfall
             and op.token not in kept
         ):
             yield f"moment: {moment} lacks {op}"
@@ -77,10 +78,11 @@ class FollowedRounds(WideRounds):
                     "--replace",
                     "--yes",
                 )
-                tool("restore", other.addresses[0], *options)
+                report = tool("restore", other.addresses[0], *options)
+                shortfall = int(re.search(r"may lack those of the last (\d+) ms", report)[1]) / 1000
                 contents = self.load.read_back(other.addresses)
-                found += check_moment(self.load.ops, contents, moment)
-                torn = self.judge(contents, dict.fromkeys(self.load.tags, moment))
+                found += check_moment(self.load.ops, contents, moment, shortfall)
+                torn = self.judge(contents, dict.fromkeys(self.load.tags, moment - shortfall))
                 torn += self.load.check_onces(contents, other.addresses)
                 found += [f"moment: at {moment}: {finding}" for finding in torn]
                 self.totals["moments"] += 1

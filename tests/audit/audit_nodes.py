@@ -21,6 +21,7 @@ def say(text):
 def tool(*words, enter=()):
     done = subprocess.run([*enter, QUORATE, *map(str, words)], capture_output=True, text=True, timeout=300)
     assert done.returncode == 0, f"quorate {words} failed: {done.stdout[-1500:]}{done.stderr}"
+    return done.stdout
 
 
 def succeeds(*words):

@@ -14,6 +14,7 @@ from harness.cluster import CRASH
 from harness.process import Process
 
 FAR_DEADLINE = 4102444800000
+WIDEST_BOUND = 510  # In milliseconds, of a right clock. A node takes no reading of another that is slower.
 # Runs a step's commands, unless that step has run.
 SCRIPT = """
 if tonumber(redis.call('GET', KEYS[1]) or 0) < tonumber(ARGV[1]) then
@@ -36,9 +37,9 @@ def parsed(text):
     return round(datetime.datetime.fromisoformat(text).timestamp() * 1000)
 
 
-def next_moment():
-    """A time after everything that has been answered, and before everything that is yet to be sent."""
-    moment = math.floor(now()) + 1
+def next_moment(after=WIDEST_BOUND):
+    """A time so many milliseconds after all that has been answered, and before all that is yet to be sent."""
+    moment = math.floor(now()) + 1 + after
     wait_until(lambda: now() > moment)
     return moment
 
@@ -46,6 +47,11 @@ def next_moment():
 def restore(target, backup, moment, *options, check=True):
     command = "restore", target.address, backup, "--until", shown(moment), "--replace", "--yes", *options
     return target.run(*command, check=check)
+
+
+def shortfall_in(text):
+    """For how many milliseconds before its time a restore says that it may lack writes."""
+    return int(re.search(r"may lack those of the last (\d+) ms", text)[1])
 
 
 def spans_in(text):
@@ -179,11 +185,12 @@ class History:
         goal = sum(map(len, self.steps.values())) + count
         wait_until(lambda: sum(map(len, self.steps.values())) >= goal, "more steps", 180)
 
-    def check(self, node, moment):
-        """The node must have all that was answered before the moment, nothing sent after it, and no half step."""
+    def check(self, node, moment, shortfall):
+        """The node must have all that was answered before the moment's shortfall, nothing sent after the moment, and
+        no half step."""
 
         def possible(events):
-            answered = bisect.bisect_left(events, moment, key=lambda event: event[1])
+            answered = bisect.bisect_left(events, moment - shortfall, key=lambda event: event[1])
             return range(answered, bisect.bisect_left(events, moment, key=lambda event: event[0]) + 1)
 
         def state(rider, flushes, last):

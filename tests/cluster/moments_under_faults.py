@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
-from moments import Following, History, next_moment, restore
+from moments import Following, History, next_moment, restore, shortfall_in
 
 FIRST, LAST = map(int, os.environ.get("SEEDS", "0-2").split("-"))
 
@@ -66,5 +66,5 @@ def test_moments_under_faults(make_cluster, folder, seed):
             for share in shares:
                 share.wait_saved()
     for moment in moments:
-        restore(target, first.folder, moment)
-        history.check(target.primary(), moment)
+        report = restore(target, first.folder, moment).stdout
+        history.check(target.primary(), moment, shortfall_in(report))

@@ -33,7 +33,7 @@ class Clocks:
 
     def set(self, rack, seconds):
         with (self.folder / rack).open("r+b") as clock:
-            clock.write(struct.pack("l", seconds))
+            clock.write(struct.pack("ll", *divmod(round(seconds * 10**9), 10**9)))
 
 
 @pytest.fixture
@@ -588,7 +588,7 @@ def test_no_write_is_dated_by_an_unchecked_clock(with_clocks, make_cluster, fold
             clocks.set(node.rack, 0)
         cluster.start(absent)
         end = following.wait_saved()
-    assert end <= next_moment()
+    assert end <= next_moment(0)
     target = make_cluster(shards=1, replicas=0)
     for moment in before, after:
         refused = restore(target, following.folder, moment, check=False)

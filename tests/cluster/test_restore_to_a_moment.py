@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 from harness import quorate, wait_until
 from harness.network import drop_packets, ports_of, private_network
-from moments import Following, History, next_moment, parsed, restore, shown, spans_in
+from moments import Following, History, next_moment, parsed, restore, shortfall_in, shown, spans_in
 from test_clocks import Clocks
 
 
@@ -47,17 +47,17 @@ def test_any_moment_is_exact_across_faults_and_resharding(make_cluster, folder):
 
         moments = [backup.wait_saved()]
         for event in [fail_over, history.flush, grow_unseen, cut_the_power, shrink]:
-            began = next_moment()
+            began = next_moment(0)
             event()
             source.wait_healthy()
             history.wait_for_steps()
-            ended = next_moment()
+            ended = next_moment(0)
             moments += range(ended, began, -((ended - began) // 3 + 1))
             backup.wait_saved(ended)
         assert backup.terminate() == 0
     for moment in moments:
-        restore(target, backup.folder, moment)
-        history.check(target.primary(), moment)
+        report = restore(target, backup.folder, moment).stdout
+        history.check(target.primary(), moment, shortfall_in(report))
 
 
 def test_a_restart_goes_on_from_a_replicas_compacted_log_and_changes_no_file(make_cluster, folder):

@@ -13,6 +13,6 @@ The 10 ms are a choice, and were not measured. With none, the time of a healthy 
 To hold each write for the uncertainty, before it is dated and again before its reply, would keep the promise at 20 ms a write. That was not built.
 
 **Tests.** `test_a_wrong_clock_has_no_say`, `ClusterTime.TheSayOfAMachinesClockFadesWithNoJump` and `MedianClock.ARackThatIsALittleOffMovesNoOneByAnsweringFirst`.
-`tests/known/bugs/restore_until_is_off_by_a_slightly_wrong_clock.py` shows the rest.
+A restore now [states its bound](../../decisions/bounding-the-time-of-a-restore.md).
 
 **Cost.** A poll asks all hosts, up to 64, once two clocks differ by 10 ms. Before, that took 250 ms. While half of the hosts are down, an estimate that is over 10 ms off is not corrected.

@@ -81,6 +81,8 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
   }
   if (clock_of(*teller) != clock_of(map_.self())) {
     readings_[clock_of(*teller)] = offset_of(answer.wall_us);
+    const Duration latest(answer.wall_us - answer.asked_us);
+    reading_bounds_[clock_of(*teller)] = {latest - round_trip, latest};
   } else if (!confirmed_) {
     heard_neighbours_.insert(from.node);
     std::erase(unheard_neighbours_, from.node);
@@ -102,11 +104,25 @@ std::optional<Vitals::Problem> ClusterClock::problem() const {
                  ". Start another host, or set the wrong clock right");
 }
 
+// The monotonic clock drifts against the others. Common crystals are good to 100 parts in a million.
+std::optional<TimeBounds> ClusterClock::bounds() const {
+  if (one_host_ && wall_) return TimeBounds{*wall_, *wall_};
+  if (!bounds_) return std::nullopt;
+  const Duration drift = (timers_.now() - bounded_at_) / 10'000;
+  return TimeBounds{bounds_->earliest - drift, bounds_->latest + drift};
+}
+
 void ClusterClock::weigh() {
   std::vector<Duration> readings{polled_wall_};
   for (const auto& [host, reading] : readings_) readings.push_back(reading);
   const std::size_t hosts = std::max(hosts_, readings.size());
   const bool all_answered = readings.size() >= live_hosts_;
+  std::vector<TimeBounds> bounds{{polled_wall_, polled_wall_}};
+  for (const auto& [host, each] : reading_bounds_) bounds.push_back(each);
+  if (const std::optional<TimeBounds> found = bounds_of_median(bounds, hosts)) {
+    bounds_ = found;
+    bounded_at_ = timers_.now();
+  }
   if (confirmed_) {
     estimate_ = corrected_time(known_, readings, hosts);
     checked_ = true;
@@ -207,11 +223,12 @@ void ClusterClock::begin_poll() {
   if (no_one_to_ask_ && !one_host_) go_on_alone();
   ask_neighbours();
   readings_.clear();
+  reading_bounds_.clear();
   known_ = *estimate_;
   polled_wall_ = *wall_;
   next_poll_ = timers_.now() + wait_;
   wait_ = std::min(2 * wait_, checked_ ? kLongestWait : kLongestWaitUnchecked);
-  ask(kAskedFirst);
+  ask(std::max(kAskedFirst, hosts_ / 2 + 1));
   if (hosts_ == 1) weigh();
 }
 

@@ -1,5 +1,5 @@
-// Keeps this node's estimate of the cluster's time, which is the median of the hosts' wall clocks. It asks a
-// few hosts now and then, and all of them if any disagrees. No vote rests on it.
+// Keeps this node's estimate of the cluster's time, which is the median of the hosts' wall clocks. It asks
+// half of the hosts now and then, and all of them if any disagrees. No vote rests on it.
 // Times are offsets from this node's monotonic clock. See journal/bugs/clocks/wrong-clock.md.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
+#include "cluster/state/median_clock.h"
 #include "cluster/state/saved_time.h"
 #include "cluster/transport/outbox.h"
 
@@ -32,6 +33,8 @@ class ClusterClock {
   void set_former_host(std::string host) { former_host_ = std::move(host); }
 
   std::optional<Duration> estimate() const { return estimate_; }
+  // Where the cluster's time lies, by the last poll that most hosts answered. Its round trips set the width.
+  std::optional<TimeBounds> bounds() const;
   std::optional<Duration> wall() const { return wall_; }
   std::optional<std::int64_t> passed_us() const { return passed_us_; }
   // Half of the hosts, a peer, an earlier run in this boot or an operator has vouched for it.
@@ -74,6 +77,8 @@ class ClusterClock {
   std::optional<Duration> carried_;  // From an earlier run, by the machine's uptime.
   std::optional<Duration> wall_;
   std::optional<Duration> estimate_;
+  std::optional<TimeBounds> bounds_;
+  Instant bounded_at_{};
   bool own_clock_ = false;
   bool guessing_ = false;
   bool uncheckable_ = false;  // The live hosts have disagreed, or have answered too late.
@@ -99,6 +104,7 @@ class ClusterClock {
   std::vector<NodeId> unasked_;
   std::vector<NodeId> unheard_neighbours_;
   std::map<std::string, Duration> readings_;  // Of the other hosts.
+  std::map<std::string, TimeBounds> reading_bounds_;
   Revision revision_;
   Instant next_poll_{};
   Duration wait_ = kShortestWait;

@@ -23,6 +23,19 @@ Duration corrected_time(Duration known, std::vector<Duration> readings, std::siz
   return std::clamp(known, readings[(readings.size() - 1) / 2], readings[readings.size() / 2]);
 }
 
+std::optional<TimeBounds> bounds_of_median(const std::vector<TimeBounds>& readings, std::size_t hosts) {
+  const std::size_t majority = hosts / 2 + 1;
+  if (readings.size() < majority) return std::nullopt;
+  std::vector<Duration> earliest, latest;
+  for (const TimeBounds& reading : readings) {
+    earliest.push_back(reading.earliest);
+    latest.push_back(reading.latest);
+  }
+  std::ranges::sort(earliest, std::greater{});
+  std::ranges::sort(latest);
+  return TimeBounds{earliest[majority - 1], latest[majority - 1]};
+}
+
 Duration guessed_time(std::vector<Duration> readings, Duration own, std::optional<Duration> passed) {
   std::ranges::sort(readings);
   const Duration earlier = readings[(readings.size() - 1) / 2], later = readings[readings.size() / 2];

@@ -19,6 +19,16 @@ inline bool clocks_agree(Duration one, Duration other) { return std::chrono::abs
 // as most of all the `hosts` have gone, so those that have not answered count against a change.
 Duration corrected_time(Duration known, std::vector<Duration> readings, std::size_t hosts);
 
+// The time was somewhere between these two.
+struct TimeBounds {
+  Duration earliest;
+  Duration latest;
+};
+
+// Where the median of all the `hosts` lies, whatever the other clocks say. That takes readings of most of
+// them.
+std::optional<TimeBounds> bounds_of_median(const std::vector<TimeBounds>& readings, std::size_t hosts);
+
 // The best guess of a node that has just started. Between two middle readings it takes the earlier, which
 // expires nothing early, unless the cluster is known to have `passed` that. Without such knowledge it takes
 // the one nearer its `own`.

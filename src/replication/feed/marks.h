@@ -3,6 +3,7 @@
 // docs/dev/design-feed.md and design-loggers.md have the rules.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <variant>
 
@@ -23,12 +24,23 @@ struct Place {
   friend bool operator==(const Place&, const Place&) = default;
 };
 
+// How far the cluster's true time may lie from a primary's reading of it, in milliseconds.
+struct Doubt {
+  std::uint32_t later = 0;
+  std::uint32_t earlier = 0;
+
+  Doubt joined(Doubt other) const { return {std::max(later, other.later), std::max(earlier, other.earlier)}; }
+  QUORATE_FIXED_FIELDS(later, earlier)
+  friend bool operator==(const Doubt&, const Doubt&) = default;
+};
+
 // The entries up to the next such mark ran in this millisecond.
 struct TimeMark {
   Millis time = 0;
-  bool followed = false;  // A feed has been read lately, so every copy keeps its recent log.
+  bool followed = false;       // A feed has been read lately, so every copy keeps its recent log.
+  std::optional<Doubt> doubt;  // From protocol level 5, once the primary has measured it.
 
-  QUORATE_FIELDS(time, followed)
+  QUORATE_FIELDS(time, followed, doubt)
 };
 
 // From here on, the entries of these slots are no client's: they purge the slots, or bring them in.

@@ -25,9 +25,10 @@ struct Cursor {
   Millis time = 0;               // No later entry of that shard gets an earlier time.
   Millis through = 0;            // The reader has every change from before this time.
   std::uint64_t recoveries = 0;  // As in the Routing, when its copy began or `through` last rose (C6).
+  std::optional<Doubt> doubt;    // Of all the times in the batch that brought it (C7).
 
   Lineage lineage() const { return lineage_of(cluster, recoveries); }
-  QUORATE_FIELDS(cluster, place, departed, time, through, recoveries)
+  QUORATE_FIELDS(cluster, place, departed, time, through, recoveries, doubt)
   friend bool operator==(const Cursor&, const Cursor&) = default;
 };
 

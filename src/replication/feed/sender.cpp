@@ -213,11 +213,18 @@ void Sender::take(std::string_view entries, Offset at) {
       if (!runs_.empty()) flush(here);
       return lose_all("their shard took writes while its clock could not be checked");
     }
-    if (const auto* time = std::get_if<TimeMark>(&*mark)) time_ = std::max(time_, time->time);
+    if (const auto* time = std::get_if<TimeMark>(&*mark)) date_by(*time);
     if (const auto* departure = std::get_if<Departure>(&*mark)) depart(departure->slots & slots_, here);
     if (const auto* arrival = std::get_if<Arrival>(&*mark)) join_starts(here, arrival, at);
   }
   add({unadded, entries.data()});
+}
+
+// A feed's time never falls, so it may be further ahead than the mark's own.
+void Sender::date_by(const TimeMark& mark) {
+  time_ = std::max(time_, mark.time);
+  doubt_ = mark.doubt;
+  if (doubt_) doubt_->earlier += time_ - mark.time;
 }
 
 void Sender::add(std::string_view entries) {
@@ -226,6 +233,7 @@ void Sender::add(std::string_view entries) {
   if (runs_.empty() || runs_.back().time != time) runs_.push_back({time});
   runs_.back().entries += entries;
   run_bytes_ += entries.size();
+  if (doubt_) doubt_of_runs_ = doubt_->joined(doubt_of_runs_.value_or(Doubt()));
 }
 
 // Slots that arrive get this shard's library first, in a batch of their own.
@@ -240,6 +248,7 @@ void Sender::join_starts(Offset at, const Arrival* arrival, Offset next) {
     time_ = std::max({time_, start.cursor.through, arrival != nullptr ? arrival->time : start.cursor.time});
     through_ = slots_.empty() ? start.cursor.through : std::min(through_, start.cursor.through);
     recoveries_ = slots_.empty() ? start.cursor.recoveries : std::min(recoveries_, start.cursor.recoveries);
+    if (!doubt_) doubt_ = start.cursor.doubt;
     slots_ = slots_ | start.slots;
     if (arrival != nullptr)
       ready_.emplace_back(Batch{start.slots, {{time_, std::string(arrival->library)}}, cursor_at(next)});
@@ -257,15 +266,20 @@ void Sender::depart(const SlotSet& slots, Offset at) {
 }
 
 void Sender::flush(Offset at) {
-  ready_.emplace_back(
-      Batch{slots_, std::exchange(runs_, {}), copying_ ? std::nullopt : std::optional(cursor_at(at))});
+  const std::optional<Cursor> cursor = copying_ ? std::nullopt : std::optional(cursor_at(at));
+  ready_.emplace_back(Batch{slots_, std::exchange(runs_, {}), cursor});
+  doubt_of_runs_.reset();
   run_bytes_ = 0;
 }
 
 Cursor Sender::cursor_at(Offset at) const {
-  return {cluster_, {context_.view->shard, context_.copy.stream().history.position(at)},
-          false,    time_,
-          through_, recoveries_};
+  return {cluster_,
+          {context_.view->shard, context_.copy.stream().history.position(at)},
+          false,
+          time_,
+          through_,
+          recoveries_,
+          runs_.empty() ? context_.time_doubt : doubt_of_runs_};
 }
 
 void Sender::lose_all(const char* why) {

@@ -51,6 +51,7 @@ class Sender {
   void start_at(Offset offset, Start start);
   bool read_stream(Offset limit);
   void take(std::string_view entries, Offset at);
+  void date_by(const TimeMark& mark);
   void add(std::string_view entries);
   void join_starts(Offset at, const Arrival* arrival, Offset next);
   void depart(const SlotSet& slots, Offset at);
@@ -70,6 +71,7 @@ class Sender {
 
   SlotSet slots_;  // Those whose changes it is passing on.
   Millis time_ = 0;
+  std::optional<Doubt> doubt_;  // Of that time.
   Millis through_ = 0;
   std::optional<Watermark> goal_;
   std::optional<std::uint64_t> known_recoveries_;
@@ -82,6 +84,7 @@ class Sender {
 
   std::vector<Run> runs_;
   std::size_t run_bytes_ = 0;
+  std::optional<Doubt> doubt_of_runs_;
   std::vector<Frame> ready_;
   Instant sent_at_{};
 };

@@ -66,7 +66,8 @@ std::vector<EntrySource> BackupContents::find_sources(const std::filesystem::pat
   const FollowedBackup backup(folder, *selection_.slots);
   const Millis time = selection_.until ? *selection_.until : backup.latest();
   moment_ = fmt::format("{}\nThe restore returns to {}\n", backup.describe(), shown_time(time));
-  return backup.sources_at(time);
+  if (selection_.until) shortfall_ = std::make_shared<Shortfall>();
+  return backup.sources_at(time, shortfall_);
 }
 
 BackupContents::BackupContents(const BackupJob& job, Selection selection, keyspace::UnixMillis now)
@@ -105,6 +106,7 @@ BackupContents::BackupContents(const BackupJob& job, Selection selection, keyspa
   };
   client::fan_out(parts.size(), examine, job.parallel);
   for (std::optional<Part>& part : parts) parts_.push_back(std::move(*part));
+  if (shortfall_) moment_ += shortfall_->describe() + "\n";
   if (!moment_.empty()) check_roles();
 }
 

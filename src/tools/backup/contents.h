@@ -16,6 +16,8 @@ struct Selection {
   bool force = false;  // The operator accepts a time that is not exact, or a long pause of a shard.
 };
 
+class Shortfall;
+
 class BackupContents {
  public:
   // Throws std::runtime_error, naming the file, unless every one that the selection needs is sound.
@@ -53,6 +55,7 @@ class BackupContents {
 
   Selection selection_;
   std::string moment_;
+  std::shared_ptr<Shortfall> shortfall_;  // If a time was named.
   const keyspace::UnixMillis now_;
   std::uint64_t memory_per_part_ = 0;
   std::size_t threads_per_part_ = 1;

@@ -15,29 +15,41 @@ constexpr std::size_t kMostSpansShown = 10;
 // A slot that moves is dated by another shard's clock. So each slot ends at its own first change that is too
 // late, and is then in a state that it once had, whatever those clocks said.
 void read_until(const std::shared_ptr<HeldFiles>& held, const ShareFolder& share, const TrackState& track,
-                const SlotSet& slots, Millis time, EntrySource::Visit visit) {
+                const SlotSet& slots, Millis time, const std::shared_ptr<Shortfall>& shortfall,
+                EntrySource::Visit visit) {
   const std::string base = ShareFolder::base_name(track.id);
   held->pin(share.path() / base);  // Pruning leaves a track's changes for as long as its base.
   storage::read_part(held->read(share.path() / base), share.path(), {base, {}, track.base_bytes},
                      [&](std::string_view entries) { visit(entries, slots); });
   std::vector<bool> ended;
+  Millis cut = time;
   const auto take = [&](const feed::Batch& batch) {
+    const std::optional<feed::Doubt> doubt = shortfall && batch.cursor ? batch.cursor->doubt : std::nullopt;
+    // Once it has left a change out, it takes no later one of the same shard for having a better clock.
+    cut = std::min(ended.empty() ? time : cut, time - doubt.value_or(feed::Doubt()).later);
+    if (shortfall && !batch.runs.empty() && batch.runs.back().time >= cut) shortfall->add(doubt);
     for (const feed::Run& run : batch.runs) {
-      if (run.time < time && ended.empty()) {
+      if (run.time < cut && ended.empty()) {
         visit(run.entries, batch.slots);
         continue;
       }
       ended.resize(kSlotCount);
       for (std::string_view rest = run.entries; const std::optional<Entry> entry = take_entry(rest);) {
         const bool has_keys = entry->slot < kSlotCount;
-        if (has_keys && run.time >= time) ended[entry->slot] = true;
-        if (has_keys ? !ended[entry->slot] : run.time < time) visit(entry->whole, batch.slots);
+        if (has_keys && run.time >= cut) ended[entry->slot] = true;
+        if (has_keys ? !ended[entry->slot] : run.time < cut) visit(entry->whole, batch.slots);
       }
     }
   };
   SlotSet left = slots;
-  for (std::uint64_t file = track.id.first_file; !left.empty(); ++file)
-    left = left - share.read(*held, file, track.id, take).slots_at(time);
+  for (std::uint64_t file = track.id.first_file; !left.empty(); ++file) {
+    const TrackState state = share.read(*held, file, track.id, take);
+    const SlotSet reached = left & state.slots_at(time);
+    for (const TrackState::Reach& reach : state.reaches) {
+      if (shortfall && !(reach.slots & reached).empty()) shortfall->add(reach.cursor.doubt);
+    }
+    left = left - reached;
+  }
 }
 
 // A track that was lost when the clocks were set back claims times that have yet to come. It knows no more
@@ -64,6 +76,23 @@ void for_each_end(const TrackState& track, absl::FunctionRef<void(Slot, Millis)>
 }
 
 }  // namespace
+
+void Shortfall::add(const std::optional<feed::Doubt>& doubt) {
+  const std::lock_guard lock(mutex_);
+  unknown_ |= !doubt;
+  widest_ = widest_.joined(doubt.value_or(feed::Doubt()));
+}
+
+std::string Shortfall::describe() const {
+  const std::lock_guard lock(mutex_);
+  if (unknown_) {
+    return "The backup has no bound on its primaries' clocks for that time, so the restore may be off by 10 "
+           "ms or "
+           "more, either way";
+  }
+  return fmt::format("It has no write that was sent later, and may lack those of the last {} ms before",
+                     std::uint64_t{widest_.later} + widest_.earlier);
+}
 
 FollowedBackup::FollowedBackup(std::filesystem::path folder, SlotSet wanted)
     : folder_(std::move(folder)), wanted_(std::move(wanted)) {
@@ -153,7 +182,8 @@ std::string FollowedBackup::describe() const {
   return damage_.empty() ? text : text + ". " + damage_.front();
 }
 
-std::vector<EntrySource> FollowedBackup::sources_at(Millis time) const {
+std::vector<EntrySource> FollowedBackup::sources_at(Millis time,
+                                                    const std::shared_ptr<Shortfall>& shortfall) const {
   if (const SlotSet lacking = uncovered_at(time); !lacking.empty()) {
     throw std::runtime_error(
         fmt::format("the backup does not cover {}{}, so nothing was changed. {}", shown_time(time),
@@ -168,7 +198,7 @@ std::vector<EntrySource> FollowedBackup::sources_at(Millis time) const {
     left = left - slots;
     sources.push_back({(share.path() / ShareFolder::base_name(track.id)).string() + " with its changes",
                        slots, track.base_bytes + track.changes_bytes,
-                       std::bind_front(read_until, held, share, track, slots, time)});
+                       std::bind_front(read_until, held, share, track, slots, time, shortfall)});
   }
   return sources;
 }

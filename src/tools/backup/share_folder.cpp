@@ -22,7 +22,9 @@ class ChangesFile {
  public:
   ChangesFile(storage::BlockReader blocks, fs::path path, std::uint64_t number)
       : path_(std::move(path)), number_(number), blocks_(std::move(blocks)) {
-    std::optional<std::vector<TrackState>> listed = decoded<std::vector<TrackState>>(next_block(0));
+    const std::string_view list = next_block(0);
+    list_bytes = list.size();
+    std::optional<std::vector<TrackState>> listed = decoded<std::vector<TrackState>>(list);
     if (!listed) fail();
     tracks = std::move(*listed);
   }
@@ -40,6 +42,7 @@ class ChangesFile {
   }
 
   std::vector<TrackState> tracks;
+  std::size_t list_bytes = 0;  // As its release encoded them.
 
  private:
   const fs::path path_;
@@ -133,7 +136,7 @@ std::vector<std::uint64_t> ShareFolder::files() const {
 
 std::vector<TrackState> ShareFolder::tracks_in(std::uint64_t file) const {
   ChangesFile changes(read_blocks(path_of(file)), path_of(file), file);
-  std::uint64_t size = storage::kBlockHeaderBytes + encoded(changes.tracks).size();
+  std::uint64_t size = storage::kBlockHeaderBytes + changes.list_bytes;
   for (const TrackState& track : changes.tracks)
     size += track.bytes_here != 0 ? storage::kBlockHeaderBytes + track.bytes_here : 0;
   if (fs::file_size(path_of(file)) < size)

@@ -56,7 +56,7 @@ void Track::take_base(const feed::Batch& batch) try {
   const std::lock_guard lock(mutex_);
   copying_ = {};
   state_.base_bytes = bytes;
-  state_.from = batch.cursor->time;
+  state_.from = batch.cursor->time + batch.cursor->doubt.value_or(feed::Doubt()).later;
   state_.reaches = {{batch.slots, *batch.cursor}};
 } catch (const std::runtime_error&) {
   const std::lock_guard lock(mutex_);

@@ -11,6 +11,15 @@ TEST(MedianClock, FollowsTheReadingsThatAgree) {
   EXPECT_EQ(corrected_time(0ms, {-1h, 10ms}, 3), 10ms);
 }
 
+TEST(MedianClock, IsBoundedWhateverTheSilentHostsClocksSay) {
+  const std::vector<TimeBounds> readings{{0ms, 0ms}, {8ms, 10ms}, {-3ms, 40ms}};
+  EXPECT_EQ(bounds_of_median(readings, 3)->earliest, 0ms);
+  EXPECT_EQ(bounds_of_median(readings, 3)->latest, 10ms);
+  EXPECT_EQ(bounds_of_median(readings, 5)->earliest, -3ms);
+  EXPECT_EQ(bounds_of_median(readings, 5)->latest, 40ms);
+  EXPECT_FALSE(bounds_of_median(readings, 6));
+}
+
 TEST(MedianClock, MovesOnlyAsFarAsMostOfAllHosts) {
   EXPECT_EQ(corrected_time(0ms, {1h, 1h, 0ms}, 5), 0ms);
   EXPECT_EQ(corrected_time(0ms, {1h, 2h, 3h}, 5), 1h);
