@@ -132,7 +132,7 @@ class Garbler(threading.Thread):
                 elif words[0] == b"STRLEN":
                     link.sendall(b":%d\r\n" % len(words[1]))
                 elif words[-1] == b"MAP":
-                    link.sendall(f"*3\r\n+c1\r\n*1\r\n{shard}*0\r\n".encode())
+                    link.sendall(f"*5\r\n+c1\r\n*1\r\n{shard}*0\r\n:0\r\n:4\r\n".encode())
                 else:
                     link.sendall(b"+c1\r\n")
 
