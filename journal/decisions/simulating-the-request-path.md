@@ -28,12 +28,12 @@ A seed has about 10,000 requests, and took 0.6 s on a busy machine.
 
 | Broken switch | First seed that catches it |
 | --- | --- |
-| `S6_order`, `S6_followers` | 1 |
-| `N11_consumer` | 2 |
-| `S1_read` | 4 |
-| `S6_redirect` | Within 10 |
-| `S23_round` | 16 |
-| `S23_abandon` | 19 |
+| `S6_order`, `S6_followers`, `S6_redirect`, `S23_abandon` | 1 |
+| `S23_round` | 5 |
+| `N11_consumer` | 6 |
+| `S1_read` | 11 |
+
+With no switch broken, seeds 1 to 400 passed with 4.1 million requests. So the simulator has found no bug of the product yet.
 
 ## What failed
 
