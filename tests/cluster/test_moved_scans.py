@@ -123,8 +123,12 @@ def test_keys_is_refused_at_a_node_whose_shard_was_merged_into_the_one_that_it_n
     reshard(cluster, 1)
     (merged,) = set(old_map) - set(cluster.copies(0))
     assert list_keys(merged).code == "CLUSTERDOWN"
-    cluster.stop(list(set(cluster.nodes) - {merged, *cluster.copies(0)}))
-    replace(cluster, 0, cluster.replicas(0)[0], merged)
+    # Either spare may take the first replica's place, and then only the other is left to take the second's.
+    while merged not in cluster.copies(0):
+        (replica,) = cluster.replicas(0)
+        cluster.run("drain", cluster.address, "--node", replica.address)
+        wait_until(lambda gone=replica: len(set(cluster.copies(0)) - {gone}) == 2, "a spare's turn", 90)
+        wait_until(lambda gone=replica: gone not in cluster.copies(0), "the drain's end", 90)
     assert sorted(list_keys(cluster.primary(0))) == sorted(KEYS)
     assert names_the_way_out(list_keys(merged))
 
