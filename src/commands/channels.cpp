@@ -10,9 +10,10 @@
 namespace quorate::commands {
 namespace {
 
-constexpr std::string_view kSubscribeWords[] = {"subscribe", "psubscribe", "ssubscribe", "esubscribe"};
+constexpr std::string_view kSubscribeWords[] = {"subscribe", "psubscribe", "ssubscribe", "esubscribe",
+                                                "esubscribe"};
 constexpr std::string_view kUnsubscribeWords[] = {"unsubscribe", "punsubscribe", "sunsubscribe",
-                                                  "eunsubscribe"};
+                                                  "eunsubscribe", "eunsubscribe"};
 
 void confirm(const Session& session, ChannelKind kind, std::string_view word,
              std::optional<std::string_view> name, resp::Writer& reply) {
@@ -24,6 +25,12 @@ void confirm(const Session& session, ChannelKind kind, std::string_view word,
                                                                 : counts.channels + counts.patterns));
 }
 
+std::optional<ChannelKind> at_hub(ChannelKind kind) {
+  return kind == kPlainChannel     ? kHubChannel
+         : kind == kChannelPattern ? std::optional(kHubPattern)
+                                   : std::nullopt;
+}
+
 std::vector<std::string> names_of(const Session& session, ChannelKind kind) {
   if (!session.subscriptions) return {};
   const StringSet& names = session.subscriptions->names[kind];
@@ -32,23 +39,44 @@ std::vector<std::string> names_of(const Session& session, ChannelKind kind) {
 
 }  // namespace
 
-// In each of its lanes, a classic name is also kept twice by the listener and twice by the hub, which this
-// node may be, and travels between the two.
-std::size_t Channels::bytes_for(ChannelKind kind, std::string_view name) {
-  const std::size_t lanes = kind == kChannelPattern ? messaging::kLanes : kind == kPlainChannel ? 1 : 0;
-  return 2 * name.size() + 256 + lanes * (5 * name.size() + 448);
+resp::Buffer push_of_frame(std::string_view frame) {
+  resp::Buffer push;
+  resp::Writer writer(push, resp::Protocol::kResp3);
+  writer.push(2);
+  writer.bulk("frame");
+  writer.bulk(frame);
+  return push;
 }
 
-void Channels::subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
+// A classic name is also kept twice by the listener and four times by the hub, which this node may be, and
+// travels between the two.
+std::size_t Channels::bytes_for(ChannelKind kind, std::string_view name) {
+  const bool classic = kind != kShardChannel && kind != kEventPattern && kind != kEventChannel;
+  return 2 * name.size() + 256 + (classic ? 7 * name.size() + 704 : 0);
+}
+
+void Channels::add(Session& session, ChannelKind kind, std::string_view name) {
   if (!session.subscriptions)
     session.subscriptions = std::make_unique<Subscriptions>(Subscriptions{.since = host_.clock()});
   Subscribers& subscribers = subscribers_[kind][name];
-  if (subscribers.insert(&session).second) {
-    announce(kind, name, subscribers.size());
-    session.subscriptions->names[kind].emplace(name);
-    session.subscriptions->bytes += bytes_for(kind, name);
-  }
+  if (!subscribers.insert(&session).second) return;
+  announce(kind, name, subscribers.size());
+  session.subscriptions->names[kind].emplace(name);
+  session.subscriptions->bytes += bytes_for(kind, name);
+}
+
+void Channels::subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
+  add(session, kind, name);
   confirm(session, kind, kSubscribeWords[kind], name, reply);
+}
+
+void Channels::share(Session& session, ChannelKind kind, std::string_view name, std::size_t others) {
+  Subscriptions* const held = session.subscriptions.get();
+  if (held == nullptr || (others == 0 && !held->others) || !held->names[kind].contains(name)) return;
+  if (!held->others) held->others = std::make_unique<Others>();
+  StringMap<std::size_t>& own = (*held->others)[kind];
+  if ((others_[kind][name] += others - std::exchange(own[name], others)) == 0) others_[kind].erase(name);
+  if (others == 0) own.erase(name);
 }
 
 void Channels::announce(ChannelKind kind, std::string_view name, std::size_t subscribers) {
@@ -59,6 +87,7 @@ void Channels::announce(ChannelKind kind, std::string_view name, std::size_t sub
 void Channels::remove(Session& session, ChannelKind kind, std::string_view name) {
   const auto found = subscribers_[kind].find(name);
   if (found == subscribers_[kind].end() || found->second.erase(&session) == 0) return;
+  share(session, kind, name, 0);
   announce(kind, name, found->second.size());
   if (found->second.empty()) subscribers_[kind].erase(found);
   session.subscriptions->names[kind].erase(name);
@@ -77,10 +106,14 @@ void Channels::unsubscribe_all(Session& session, ChannelKind kind, resp::Writer&
   if (names.empty()) confirm(session, kind, kUnsubscribeWords[kind], std::nullopt, reply);
 }
 
+void Channels::remove_all(Session& session, ChannelKind kind) {
+  for (const std::string& name : names_of(session, kind)) remove(session, kind, name);
+}
+
 void Channels::forget(Session& session) {
-  for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel, kEventPattern}) {
-    for (const std::string& name : names_of(session, kind)) remove(session, kind, name);
-  }
+  for (std::uint8_t kind = 0; kind < kSubscriptionKinds; ++kind)
+    remove_all(session, static_cast<ChannelKind>(kind));
+  if (std::exchange(session.listens, false)) host_.pass_to_own_hub(session, "");
 }
 
 void Channels::end_shard_channels_outside(const SlotSet& slots) {
@@ -134,6 +167,9 @@ void Channels::publish(std::string_view channel, std::string_view message, Messa
       send(subscribers, {"pmessage", pattern, channel, message}, id, published_at);
   }
   if (id.origin != 0) return;
+  if (const auto named = subscribers_[kEventChannel].find(channel);
+      named != subscribers_[kEventChannel].end())
+    send(named->second, {"message", channel, message});
   for (const auto& [pattern, subscribers] : subscribers_[kEventPattern]) {
     if (glob_match(pattern, channel)) send(subscribers, {"emessage", pattern, channel, message});
   }
@@ -169,6 +205,7 @@ void Channels::disconnect_audience(ChannelKind kind, std::string_view name, bool
   for (const auto& [pattern, subscribers] : subscribers_[kEventPattern]) {
     if (kind == kPlainChannel && for_good && glob_match(pattern, name)) disconnect(subscribers, true);
   }
+  if (kind == kPlainChannel && for_good) disconnect_audience(kEventChannel, name, true);
 }
 
 void Channels::publish_to_shard(std::string_view channel, std::string_view message) {
@@ -178,16 +215,32 @@ void Channels::publish_to_shard(std::string_view channel, std::string_view messa
 
 bool Channels::wants_event(std::string_view channel) const {
   const auto matches = [&](const auto& each) { return glob_match(each.first, channel); };
-  return audience(channel, false) != 0 || std::ranges::any_of(subscribers_[kEventPattern], matches);
+  return subscribers_[kPlainChannel].contains(channel) || subscribers_[kEventChannel].contains(channel) ||
+         std::ranges::any_of(subscribers_[kChannelPattern], matches) ||
+         std::ranges::any_of(subscribers_[kEventPattern], matches);
+}
+
+std::size_t Channels::subscribers_of(ChannelKind kind, std::string_view name) const {
+  std::size_t count = at_hub(kind) ? subscribers_of(*at_hub(kind), name) : 0;
+  if (const auto found = subscribers_[kind].find(name); found != subscribers_[kind].end())
+    count += found->second.size();
+  if (const auto found = others_[kind].find(name); found != others_[kind].end()) count += found->second;
+  return count;
+}
+
+std::vector<std::string_view> Channels::names(ChannelKind kind) const {
+  std::vector<std::string_view> all = at_hub(kind) ? names(*at_hub(kind)) : std::vector<std::string_view>();
+  for (const auto& [name, subscribers] : subscribers_[kind]) {
+    if (!at_hub(kind) || !subscribers_[*at_hub(kind)].contains(name)) all.push_back(name);
+  }
+  return all;
 }
 
 std::size_t Channels::audience(std::string_view channel, bool shard) const {
-  const StringMap<Subscribers>& named = subscribers_[shard ? kShardChannel : kPlainChannel];
-  const auto found = named.find(channel);
-  std::size_t count = found == named.end() ? 0 : found->second.size();
+  std::size_t count = subscribers_of(shard ? kShardChannel : kPlainChannel, channel);
   if (shard) return count;
-  for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (glob_match(pattern, channel)) count += subscribers.size();
+  for (const std::string_view pattern : names(kChannelPattern)) {
+    if (glob_match(pattern, channel)) count += subscribers_of(kChannelPattern, pattern);
   }
   return count;
 }

@@ -29,6 +29,12 @@ void expect(Call& call) {
     expectation.offered[lower(call[at])] = {decoded<keyspace::FlushMark>(call[at + 1]),
                                             std::string(call[at + 2])};
   }
+  if (at + 1 < call.size() && take("counts")) {
+    auto counts = decoded<std::vector<ChannelCount>>(call[at++]);
+    if (!counts) return call.fail(kSyntaxError);
+    expectation.counts = std::move(*counts);
+    std::ranges::sort(expectation.counts, {}, &ChannelCount::channel);
+  }
   if (at + 1 < call.size() && take("flush")) {
     const auto number = call.non_negative(at++);
     if (!number) return;

@@ -82,14 +82,16 @@ class Host {
   virtual Places covered(std::string_view /*name*/, bool /*pattern*/) { return {}; }
   // A classic channel or pattern now has this many subscribers on this node.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t /*subscribers*/) {}
+  // A gateway's listener has sent this frame, and has the right to its names. An empty one ends its link.
+  virtual void pass_to_own_hub(const Session& /*link*/, std::string_view /*frame*/) {}
   // Of this node's messages up to this number, or with 0 of all: the last one's number, or 0 once they have
   // arrived or are given up.
   virtual std::uint64_t undelivered(std::uint64_t /*through*/) { return 0; }
   // 0 once this node has all that these lanes' hubs had passed on by the time `mark`, or with 0 by now, and
   // they have passed on all of its own. Else the mark to ask about again.
   virtual std::uint64_t unheard(Lanes /*lanes*/, std::uint64_t /*mark*/) { return 0; }
-  // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
-  // reach.
+  // At protocol level 4, as a channel's hub: how many subscriptions at the primaries of other shards than
+  // this its message would reach.
   virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }
   // Whether this node has the slot straight from the primary that had it in that epoch.
   virtual bool follows(Slot /*slot*/, Epoch /*epoch*/) { return true; }

@@ -50,6 +50,15 @@ inline constexpr std::size_t kMaxPublishedBytes = 64 << 20;  // By one request.
 // Whether a PUBLISH is a request of its own, or runs inside a script or transaction.
 enum class Publishing : std::uint8_t { kDirect, kForGateway, kInside };
 
+// The subscribers that a gateway has found on the hub's roster.
+struct ChannelCount {
+  static constexpr std::int64_t kUnknown = -1;  // The hub is out of reach.
+
+  std::string channel;
+  std::int64_t subscribers = kUnknown;
+  QUORATE_FIELDS(channel, subscribers)
+};
+
 struct User;
 
 // Tells clients to drop keys from their caches.

@@ -50,7 +50,7 @@ void Notifier::set_classes(std::string_view canonical) {
 
 bool Notifier::has_listeners() const {
   return !channels_.all(kPlainChannel).empty() || !channels_.all(kChannelPattern).empty() ||
-         !channels_.all(kEventPattern).empty();
+         !channels_.all(kEventPattern).empty() || !channels_.all(kEventChannel).empty();
 }
 
 void Notifier::effect_added(std::string_view key, keyspace::EffectCode code) {

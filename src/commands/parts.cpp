@@ -76,10 +76,9 @@ void Executor::Parts::close_revoked(Session* own) {
   ++changes_of_users;
   // Subscriptions were checked when they were made, so those of a user whose rights shrank must end.
   const auto may_listen = [&](const Session& session) {
-    constexpr std::string_view kVerbs[] = {"subscribe", "psubscribe", "ssubscribe", "psubscribe"};
-    for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel, kEventPattern}) {
+    for (std::uint8_t kind = 0; kind < kSubscriptionKinds; ++kind) {
       for (const std::string& name : session.subscriptions->names[kind]) {
-        const std::string_view args[] = {kVerbs[kind], name};
+        const std::string_view args[] = {verb_of(static_cast<ChannelKind>(kind)), name};
         if (users.check(*session.user, *table.find(args), args)) return false;
       }
     }

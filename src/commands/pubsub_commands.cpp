@@ -2,14 +2,45 @@
 #include "commands/families.h"
 #include "commands/keys/digest.h"
 #include "commands/parts.h"
+#include "messaging/frames.h"
 #include "resp/errors.h"
 
 namespace quorate::commands {
 namespace {
 
 constexpr std::string_view kOnlyForGateways = "ERR This connection is not a gateway's link";
+constexpr std::string_view kTooMany = "ERR too many subscriptions on this connection";
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
+
+// A gateway's clients see the subscribers of the whole cluster, which only the hub's shard knows (P9). All
+// others see those of one node, as in Redis Cluster.
+const messaging::Roster* roster_for(const Call& call, ChannelKind kind = kPlainChannel) {
+  const bool at_hub =
+      kind != kShardChannel && call.executor.parts().tenure && call.db.served().contains(messaging::kHubSlot);
+  return at_hub && call.session.gateway_level >= kFifthProtocolLevel
+             ? &call.db.store().ledger().log(messaging::kCommonLane).roster()
+             : nullptr;
+}
+
+// Such a question is a read of the hub's slot.
+void refine_for_roster(Executor& /*executor*/, const Session& session, Args /*args*/, Need& need) {
+  if (session.gateway_level >= kFifthProtocolLevel) need = {Access::kRead, messaging::kHubSlot};
+}
+
+std::int64_t audience_of(const Call& call, std::string_view channel) {
+  if (const Expectation* const expected = call.session.expectation.get();
+      expected != nullptr && expected->in_force) {
+    const auto given = std::ranges::lower_bound(expected->counts, channel, {}, &ChannelCount::channel);
+    if (given != expected->counts.end() && given->channel == channel) return given->subscribers;
+  }
+  const messaging::Roster* const roster = roster_for(call);
+  const auto matches = [](std::string_view pattern, std::string_view name) {
+    return glob_match(pattern, name);
+  };
+  return static_cast<std::int64_t>(roster != nullptr ? roster->count(channel, matches)
+                                                     : channels_of(call).audience(channel, false));
+}
 
 // The subscription goes on from one at the slot's former primary.
 void resume(Call& call, Epoch from) {
@@ -33,9 +64,7 @@ void subscribe(Call& call) {
     if (kKind == kChannelPattern && is_costly_glob(name)) return call.fail(kCostlyGlob);
     if (held == nullptr || !held->names[kKind].contains(name)) bytes += Channels::bytes_for(kKind, name);
   }
-  if (bytes > call.executor.options().max_subscription_bytes) {
-    return call.fail("ERR too many subscriptions on this connection");
-  }
+  if (bytes > call.executor.options().max_subscription_bytes) return call.fail(kTooMany);
   if (kKind == kShardChannel && call.session.resumes_from && call.size() == 2)
     return resume(call, std::exchange(call.session.resumes_from, {}));
   for (const std::string_view name : call.args.subspan(1)) {
@@ -62,18 +91,94 @@ bool may_run(Call& call, Args plain) {
   return !denial;
 }
 
+ChannelKind kind_of_events(const Call& call) {
+  return call.size() > 3 && call.is(3, "channel") ? kEventChannel : kEventPattern;
+}
+
 void subscribe_to_events(Call& call) {
-  const std::array<std::string_view, 2> plain{"psubscribe", call[2]};
+  const ChannelKind kind = kind_of_events(call);
+  const std::array<std::string_view, 2> plain{verb_of(kind), call[2]};
   if (!may_run(call, plain)) return;
   if (channels_of(call).has_had_events()) call.reply.raw(Channels::kNotifying);
   Call inner = call;
   inner.args = plain;
-  subscribe<kEventPattern>(inner);
+  kind == kEventChannel ? subscribe<kEventChannel>(inner) : subscribe<kEventPattern>(inner);
 }
 
 void unsubscribe_from_events(Call& call) {
   if (!call.session.gateway) return call.fail(kOnlyForGateways);
-  channels_of(call).unsubscribe(call.session, kEventPattern, call[2], call.reply);
+  channels_of(call).unsubscribe(call.session, kind_of_events(call), call[2], call.reply);
+}
+
+void judge_subscription(Call& call) {
+  if (!call.is(2, "subscribe") && !call.is(2, "psubscribe") && !call.is(2, "ssubscribe"))
+    return call.fail(kSyntaxError);
+  if (may_run(call, call.args.subspan(2))) call.reply.ok();
+}
+
+void share(Call& call) {
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
+  const auto clients = call.integer_between(3, 0, INT32_MAX);
+  if (!clients) return;
+  *clients == 0 ? channels_of(call).remove(call.session, kShardChannel, call[2])
+                : channels_of(call).share(call.session, kShardChannel, call[2], *clients - 1);
+  call.reply.ok();
+}
+
+// False if the want must not reach the hub. The gateway is told why.
+bool admit(Call& call, const messaging::frame::Want& want) {
+  const ChannelKind kind = want.pattern ? kHubPattern : kHubChannel;
+  if (want.subscribers == 0) return channels_of(call).remove(call.session, kind, want.name), true;
+  const Subscriptions* const held = call.session.subscriptions.get();
+  if (held != nullptr && held->names[kind].contains(want.name)) return true;
+  Executor::Parts& parts = call.executor.parts();
+  const std::array plain{verb_of(kind), want.name};
+  std::optional<std::string> error = parts.deny(call.session, *parts.table.find(plain), plain);
+  if (want.pattern && is_costly_glob(want.name)) error = kCostlyGlob;
+  if ((held != nullptr ? held->bytes : 0) + Channels::bytes_for(kind, want.name) >
+      call.executor.options().max_subscription_bytes)
+    error = kTooMany;
+  if (!error) return channels_of(call).add(call.session, kind, want.name), true;
+  const messaging::frame::Refused refused{want.name, want.pattern, *error};
+  call.reply.raw(push_of_frame(encoded(messaging::Frame{messaging::kCommonLane, refused})).view());
+  return false;
+}
+
+void listen(Call& call) {
+  namespace frame = messaging::frame;
+  if (call.session.gateway_level < kFifthProtocolLevel) return call.fail(kOnlyForGateways);
+  if (!call.session.authenticated) return call.fail(text_of(resp::Reason::kNoAuth));
+  std::optional<messaging::Frame> given = decoded<messaging::Frame>(call[2]);
+  if (!given || given->lane != messaging::kCommonLane) return call.fail(kSyntaxError);
+  const auto judge = [&](frame::Want& want) {
+    want.subscribers = admit(call, want) ? std::min<std::uint64_t>(want.subscribers, INT32_MAX) : 0;
+    if (want.subscribers != 0)
+      channels_of(call).share(call.session, want.pattern ? kHubPattern : kHubChannel, want.name,
+                              want.subscribers - 1);
+  };
+  if (auto* const want = std::get_if<frame::Want>(&given->body)) {
+    judge(*want);
+  } else if (auto* const all = std::get_if<frame::Listen>(&given->body)) {
+    for (const ChannelKind kind : {kHubChannel, kHubPattern})
+      channels_of(call).remove_all(call.session, kind);
+    std::ranges::for_each(all->wants, judge);
+  } else if (!std::holds_alternative<frame::Ask>(given->body) &&
+             !std::holds_alternative<frame::Leave>(given->body)) {
+    return call.fail(kSyntaxError);
+  }
+  call.session.listens = true;
+  call.executor.host().pass_to_own_hub(call.session, encoded(*given));
+  call.reply.ok();
+}
+
+void count_audience(Call& call) {
+  if (call.session.gateway_level < kFifthProtocolLevel) return call.fail(kOnlyForGateways);
+  const std::array<std::string_view, 3> plain{"publish", call[2], ""};
+  // The PUBLISH itself logs a denial.
+  if (!call.session.authenticated ||
+      !call.executor.permits(call.session, call.executor.parts().resolve(plain)))
+    return call.fail("NOPERM This user may not publish to the channel");
+  call.reply.integer(audience_of(call, call[2]));
 }
 
 template <Message::Reach kReach>
@@ -99,8 +204,9 @@ void publish(Call& call) {
     return call.fail(text_of(resp::Reason::kHubBackedUp));
   parts.publish(kReach, call[1], call[2]);
   parts.current.wrote = true;  // So that the client is told if the message is dropped.
-  call.reply.integer(
-      static_cast<std::int64_t>(parts.channels.audience(call[1], kReach == Message::Reach::kShard)));
+  call.reply.integer(kReach == Message::Reach::kCluster
+                         ? audience_of(call, call[1])
+                         : static_cast<std::int64_t>(parts.channels.audience(call[1], true)));
 }
 
 template <ChannelKind kKind>
@@ -108,25 +214,31 @@ void list_channels(Call& call) {
   if (call.size() > 3) return call.fail_arity();
   if (call.size() == 3 && is_costly_glob(call[2])) return call.fail(kCostlyGlob);
   std::vector<std::string_view> names;
-  for (const auto& [name, subscribers] : channels_of(call).all(kKind)) {
-    if (call.size() == 2 || glob_match(call[2], name)) names.push_back(name);
+  if (const messaging::Roster* const roster = roster_for(call, kKind)) {
+    for (const auto& [name, listeners] : roster->channels()) names.push_back(name);
+  } else {
+    names = channels_of(call).names(kKind);
   }
+  std::erase_if(names, [&](std::string_view name) { return call.size() == 3 && !glob_match(call[2], name); });
   call.reply.bulks(names);
 }
 
 template <ChannelKind kKind>
 void count_subscribers(Call& call) {
-  const auto& all = channels_of(call).all(kKind);
+  const messaging::Roster* const roster = roster_for(call, kKind);
+  const auto no_pattern = [](std::string_view /*pattern*/, std::string_view /*name*/) { return false; };
   call.reply.array(2 * (call.size() - 2));
   for (const std::string_view name : call.args.subspan(2)) {
-    const auto found = all.find(name);
     call.reply.bulk(name);
-    call.reply.integer(found == all.end() ? 0 : static_cast<std::int64_t>(found->second.size()));
+    call.reply.integer(static_cast<std::int64_t>(
+        roster != nullptr ? roster->count(name, no_pattern) : channels_of(call).subscribers_of(kKind, name)));
   }
 }
 
 void count_patterns(Call& call) {
-  call.reply.integer(static_cast<std::int64_t>(channels_of(call).all(kChannelPattern).size()));
+  const messaging::Roster* const roster = roster_for(call);
+  call.reply.integer(static_cast<std::int64_t>(
+      roster != nullptr ? roster->patterns() : channels_of(call).names(kChannelPattern).size()));
 }
 
 // A user who may count the patterns has no right to read them.
@@ -141,6 +253,13 @@ void handed(Call& call) {
   if (!call.session.gateway) return call.fail(kOnlyForGateways);
   if (const auto slot = call.integer_between(2, 0, kSlotCount - 1))
     call.reply.integer(call.executor.host().was_handed_over(*slot) ? 1 : 0);
+}
+
+void follows(Call& call) {
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
+  const auto slot = call.integer_between(2, 0, kSlotCount - 1);
+  const auto epoch = slot ? call.non_negative(3) : std::nullopt;
+  if (epoch) call.reply.integer(call.executor.host().follows(*slot, Epoch(*epoch)) ? 1 : 0);
 }
 
 void heard(Call& call) {
@@ -177,32 +296,48 @@ constexpr Command kPubsubCommands[] = {
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
     {"spublish", 3, kFast | kChannels | kRouted | kPublishes, kPubsubGroup, kOneKey,
      publish<Message::Reach::kShard>, "channel message", "Sends a message to a shard channel's subscribers."},
+    {"gateway|count", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, count_audience,
+     "channel",
+     "For gateways: at the hub, counts the subscriptions that a message would reach, with the rights of "
+     "PUBLISH.",
+     refine_for_roster},
     {"gateway|covered", 4, kNoScript | kNoMulti | kNoAuth, Group::kConnection, kNoKeys, covered,
      "SUBSCRIBE|PSUBSCRIBE name",
      "For gateways: gives the place in each lane up to which this node has sent the name's messages."},
-    {"gateway|esubscribe", 3, kNoAuth | kNoScript | kNoMulti | kSubscribes, Group::kConnection, kNoKeys,
-     subscribe_to_events, "pattern",
-     "For gateways: listens to this node's notifications that match a pattern, with the rights of "
-     "PSUBSCRIBE."},
-    {"gateway|eunsubscribe", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys,
-     unsubscribe_from_events, "pattern", "For gateways: ends a GATEWAY ESUBSCRIBE."},
+    {"gateway|esubscribe", -3, kNoAuth | kNoScript | kNoMulti | kSubscribes, Group::kConnection, kNoKeys,
+     subscribe_to_events, "name [CHANNEL]",
+     "For gateways: listens to this node's notifications of a pattern or channel, with the rights of "
+     "PSUBSCRIBE or SUBSCRIBE."},
+    {"gateway|eunsubscribe", -3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys,
+     unsubscribe_from_events, "name [CHANNEL]", "For gateways: ends a GATEWAY ESUBSCRIBE."},
+    {"gateway|follows", 4, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, follows, "slot epoch",
+     "For gateways: says whether this node has the slot straight from the primary that had it in that "
+     "epoch."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
     {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard, "lanes 0 mark",
      "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
      "mark to ask about again. 0 is now."},
+    {"gateway|listen", 3, kNoAuth | kNoScript | kNoMulti | kSubscribes | kSecret, Group::kConnection, kNoKeys,
+     listen, "frame", "For gateways: passes a listener's frame to the hub, whose frames come as pushes."},
+    {"gateway|may", -4, kNoAuth | kNoScript | kNoMulti | kSubscribes, Group::kConnection, kNoKeys,
+     judge_subscription, "SUBSCRIBE|PSUBSCRIBE|SSUBSCRIBE name [name ...]",
+     "For gateways: gives the error that this command would get, or OK."},
+    {"gateway|share", 4, kNoAuth | kNoScript | kNoMulti | kAwaitsMessages, Group::kConnection, kNoKeys, share,
+     "shardchannel clients",
+     "For gateways: says how many clients share this link's subscription. With 0 it ends."},
     {"gateway|patterns", 2, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, digest_patterns, "",
      "For gateways: gives a digest of each pattern in use on this node, with the rights of PUBSUB NUMPAT."},
     {"pubsub|channels", -2, 0, kPubsubGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
-     "Lists the channels with subscribers on this node."},
+     "Lists the channels with subscribers on this node.", refine_for_roster},
     {"pubsub|shardchannels", -2, 0, kPubsubGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",
      "Lists the shard channels with subscribers on this node."},
     {"pubsub|numsub", -2, 0, kPubsubGroup, kNoKeys, count_subscribers<kPlainChannel>, "[channel ...]",
-     "Counts each channel's subscribers on this node."},
+     "Counts each channel's subscribers on this node.", refine_for_roster},
     {"pubsub|shardnumsub", -2, 0, kPubsubGroup, kNoKeys, count_subscribers<kShardChannel>, "[channel ...]",
      "Counts each shard channel's subscribers on this node."},
     {"pubsub|numpat", 2, 0, kPubsubGroup, kNoKeys, count_patterns, "",
-     "Counts the patterns in use on this node."},
+     "Counts the patterns in use on this node.", refine_for_roster},
 };
 
 }  // namespace

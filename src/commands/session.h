@@ -44,6 +44,7 @@ struct Expectation {
   std::vector<std::string> fences;        // Tags of writes that must not run after the request.
   Turn turn;                              // Of the messages that it publishes.
   std::optional<messaging::Trail> trail;  // Those follow it, and the answer extends it.
+  std::vector<ChannelCount> counts;       // What PUBLISH is to answer for these channels.
   // It is an EXEC that aborts unless the link has watches, which a refusal therefore need not end.
   bool watched = false;
   bool tells_of_messages = false;  // Its answer shows whether it may have published.
@@ -86,6 +87,7 @@ struct Session {
   bool patient = false;      // It is a gateway's link, and few of its requests are those of eager clients.
   bool gateway = false;      // It is a link of a gateway, which routes a transaction as a whole.
   bool hears_turns = false;  // It has sent GATEWAY RUN, so its messages' ids are whole.
+  bool listens = false;      // It has sent GATEWAY LISTEN.
   bool proven_operator = false;     // By QUORATE PROVE.
   bool closing = false;             // It sent QUIT: read no more, and close once its replies have left.
   ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, once the gateway has had a map.

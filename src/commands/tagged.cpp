@@ -112,7 +112,8 @@ constexpr Command kTaggedCommands[] = {
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -4, kTaggedFlags, Group::kConnection, kNoKeys, expect,
      "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [REPEAT] [TRACK] [STAMP] [WRITER number] [TURN turn] "
-     "[TRAIL trail] [SCRIPT sha1 mark body ...] [FLUSH number] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 "
+     "[TRAIL trail] [SCRIPT sha1 mark body ...] [COUNTS counts] [FLUSH number] [SLOTS ranges [recovery] | "
+     "SCRIPTS sha1 [sha1 "
      "...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},

@@ -1,1 +1,1 @@
-quorate_layer(gateway quorate_memory quorate_overload quorate_commands quorate_serving quorate_net ORDER core forwarding clients gateway server)
+quorate_layer(gateway quorate_memory quorate_overload quorate_commands quorate_serving quorate_net ORDER core forwarding listening clients gateway server)

@@ -1,2 +1,2 @@
 quorate_layer(messaging quorate_base lib::absl
-              ORDER post trail gap_detector ledger frames host rounds wires audience hub publisher outbox listener exchange)
+              ORDER post trail gap_detector audience ledger frames host rounds wires hub publisher outbox listener exchange)

@@ -1,65 +1,84 @@
-// Which of a hub's listeners want which channels and patterns.
+// How many subscribers each listener has for each channel and pattern.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cstdint>
 #include <map>
 #include <set>
-
-#include "messaging/frames.h"
-#include "messaging/host.h"
+#include <string>
 
 namespace quorate::messaging {
 
+struct Name {
+  bool pattern = false;
+  std::string text;
+
+  friend auto operator<=>(const Name&, const Name&) = default;
+};
+
+template <typename Id>
 class Audience {
  public:
-  explicit Audience(const Host& host) : host_(host) {}
+  using Listeners = std::map<Id, std::size_t>;  // With their numbers of subscribers.
 
-  void set(LinkId listener, const frame::Want& want) {
-    Name name(want.pattern, want.name);
-    if (want.subscribers == 0) {
-      remove(listener, name);
-      names_[listener].erase(name);
-      return;
+  void set(Id listener, const Name& name, std::size_t subscribers) {
+    if (subscribers != 0) {
+      (name.pattern ? patterns_[name.text] : channels_[name.text])[listener] = subscribers;
+      return void(names_[listener].insert(name));
     }
-    (want.pattern ? patterns_[name.second] : channels_[name.second])[listener] = want.subscribers;
-    names_[listener].insert(std::move(name));
+    const auto names = names_.find(listener);
+    if (names == names_.end() || names->second.erase(name) == 0) return;
+    if (names->second.empty()) names_.erase(names);
+    remove(listener, name);
   }
-  void forget(LinkId listener) {
+  void forget(Id listener) {
     const auto names = names_.extract(listener);
     if (!names) return;
     for (const Name& name : names.mapped()) remove(listener, name);
   }
 
-  // Calls visit(listener, subscribers) for each name that the channel matches.
-  void for_each(std::string_view channel, const auto& visit) const {
+  // Only the listeners that have a subscriber.
+  const std::map<Id, std::set<Name>>& names() const { return names_; }
+  const auto& channels() const { return channels_; }
+  std::size_t patterns() const { return patterns_.size(); }
+  std::size_t subscribers_at(Id listener, const Name& name) const {
+    const Listeners* const all = name.pattern ? find(patterns_, name.text) : find(channels_, name.text);
+    return all != nullptr && all->contains(listener) ? all->at(listener) : 0;
+  }
+  // Calls visit(listener, subscribers) for the channel itself, and for each pattern that `matches` it.
+  void for_each(std::string_view channel, const auto& matches, const auto& visit) const {
     const auto visit_all = [&](const Listeners& listeners) {
       for (const auto& [listener, subscribers] : listeners) visit(listener, subscribers);
     };
-    if (const auto named = channels_.find(absl::string_view(channel.data(), channel.size()));
-        named != channels_.end())
-      visit_all(named->second);
+    if (const Listeners* const named = find(channels_, absl::string_view(channel.data(), channel.size())))
+      visit_all(*named);
     for (const auto& [pattern, listeners] : patterns_) {
-      if (host_.matches(pattern, channel)) visit_all(listeners);
+      if (matches(pattern, channel)) visit_all(listeners);
     }
+  }
+  std::size_t count(std::string_view channel, const auto& matches) const {
+    std::size_t count = 0;
+    for_each(channel, matches, [&](Id /*listener*/, std::size_t subscribers) { count += subscribers; });
+    return count;
   }
 
  private:
-  using Name = std::pair<bool, std::string>;        // True for a pattern.
-  using Listeners = std::map<LinkId, std::size_t>;  // With their numbers of subscribers.
-
-  void remove(LinkId listener, const Name& name) {
+  static const Listeners* find(const auto& all, const auto& text) {
+    const auto found = all.find(text);
+    return found != all.end() ? &found->second : nullptr;
+  }
+  void remove(Id listener, const Name& name) {
     const auto remove_from = [&](auto& all) {
-      const auto found = all.find(name.second);
-      if (found != all.end() && found->second.erase(listener) != 0 && found->second.empty()) all.erase(found);
+      const auto found = all.find(name.text);
+      if (found->second.erase(listener); found->second.empty()) all.erase(found);
     };
-    name.first ? remove_from(patterns_) : remove_from(channels_);
+    name.pattern ? remove_from(patterns_) : remove_from(channels_);
   }
 
-  const Host& host_;
   absl::flat_hash_map<std::string, Listeners> channels_;
   std::map<std::string, Listeners> patterns_;
-  std::map<LinkId, std::set<Name>> names_;
+  std::map<Id, std::set<Name>> names_;
 };
 
 }  // namespace quorate::messaging

@@ -18,6 +18,7 @@ Exchange::Exchange(Host& host, const Ledger& ledger, std::uint64_t seed, HubLimi
                              [this](PostId id) { outbox_.note_taken(id); });
     listeners_.emplace_back(host, wires_, lane, serials_);
   }
+  listeners_[kCommonLane].set_id(listener_id_ = ListenerId(random.nonzero()));
 }
 
 void Exchange::follow_map(const Map& map, Instant now) {
@@ -31,11 +32,12 @@ void Exchange::follow_map(const Map& map, Instant now) {
 void Exchange::change_spread(Spread spread) {
   spread_ = spread;
   told_through_ = {};
-  std::map<Listener::Name, std::size_t> names;
+  std::map<Name, std::size_t> names;
   for (Listener& listener : listeners_) names.merge(listener.give_up_names());
+  listeners_[kCommonLane].set_id(spread == Spread::kCommon ? listener_id_ : ListenerId());
   for (const auto& [name, subscribers] : names) {
-    want(name.second, name.first, subscribers, {});
-    if (!QUORATE_BROKEN("P5_close")) host_.miss(name.second, name.first);
+    want(name.text, name.pattern, subscribers, {});
+    if (!QUORATE_BROKEN("P5_close")) host_.miss(name.text, name.pattern);
   }
 }
 
@@ -107,42 +109,32 @@ void Exchange::take_as_hub(LinkId link, const Frame& frame, Instant now) {
                           if (!hub && offer.first) wires_.send(link, frame.lane, frame::Declined{mapped});
                         },
                         [&](const frame::Listen& listen) {
-                          hub ? hub->take(link, listen)
+                          hub ? hub->take(link, listen, now)
                               : wires_.send(link, frame.lane, frame::Dismissed{mapped});
                         },
                         [&](const frame::Want& want) { hub ? hub->take(link, want) : void(); },
-                        [&](const frame::Ask& ask) { hub ? hub->take(link, ask) : void(); },
+                        [&](const frame::Ask& ask) { hub ? hub->take(link, ask, now) : void(); },
                         [&](const frame::Leave&) { hub ? hub->forget_listener(link) : void(); },
                         [](const auto& /*from_a_hub*/) {}},
              frame.body);
 }
 
 void Exchange::take_from_hub(const Frame& frame, Instant now) {
+  const auto* const delivery =
+      spread_ == Spread::kByChannel ? std::get_if<frame::Delivery>(&frame.body) : nullptr;
+  // Its publisher's earlier messages may be in a lane that is read later (P5).
+  if (const std::optional<Post> post = delivery != nullptr ? decoded<Post>(delivery->post) : std::nullopt;
+      post && post->spread != spread_) {
+    for (Listener& each : listeners_) each.close_subscribers();
+  }
+  std::optional<HubAddress> hint = listeners_[frame.lane].take(frame.body, now);
   Publisher& publisher = publishers_[frame.lane];
-  Listener& listener = listeners_[frame.lane];
-  std::visit(Overloaded{[&](const frame::Taken& taken) { publisher.take(taken, now); },
-                        [&](const frame::Declined& declined) {
-                          publisher.restart(true, now);
-                          restart(wires_.follow_hint(frame.lane, declined.hub), false, now);
-                        },
-                        [&](const frame::Dismissed& dismissed) {
-                          listener.restart(true, now);
-                          restart(wires_.follow_hint(frame.lane, dismissed.hub), false, now);
-                        },
-                        [&](const frame::Started& started) { listener.take(started, now); },
-                        [&](const frame::Noted& noted) { listener.take(noted, now); },
-                        [&](const frame::Delivery& delivery) {
-                          // Its publisher's earlier messages may be in a lane that is read later (P5).
-                          const std::optional<Post> post =
-                              spread_ == Spread::kByChannel ? decoded<Post>(delivery.post) : std::nullopt;
-                          if (post && post->spread != spread_) {
-                            for (Listener& each : listeners_) each.close_subscribers();
-                          }
-                          listener.take(delivery, now);
-                        },
-                        [&](const frame::Heartbeat& heartbeat) { listener.take(heartbeat, now); },
-                        [](const auto& /*for_a_hub*/) {}},
-             frame.body);
+  if (const auto* const taken = std::get_if<frame::Taken>(&frame.body)) publisher.take(*taken, now);
+  if (const auto* const declined = std::get_if<frame::Declined>(&frame.body)) {
+    publisher.restart(true, now);
+    hint = declined->hub;
+  }
+  if (hint) restart(wires_.follow_hint(frame.lane, *hint), false, now);
 }
 
 // What this node says to itself is dealt with in the same turn.

@@ -72,7 +72,8 @@ class Exchange {
   // Whether this node has all that these lanes' hubs had confirmed at the mark. If not, it asks for that.
   bool catch_up(LaneSet lanes, Serial mark);
   const Listener& listener(Lane lane) const { return listeners_[lane]; }
-  // As the channel's hub: how many subscribers at the primaries of other shards a message would reach.
+  // At protocol level 4, as the channel's hub: how many subscribers at the primaries of other shards a
+  // message would reach.
   std::size_t audience_beyond(ShardId shard, std::string_view channel) const;
 
  private:
@@ -90,6 +91,7 @@ class Exchange {
   Rounds rounds_{host_};
   Serial serials_ = 0;
   Instant now_;
+  ListenerId listener_id_;
   Tenure tenure_;
   LaneSet down_ = 0;
   Spread spread_ = Spread::kCommon;

@@ -1,4 +1,5 @@
-// What a node and a hub say to each other about one lane. A node skips a frame that it does not know.
+// What a node or gateway and a hub say to each other about one lane. Each skips a frame that it does not
+// know.
 #pragma once
 
 #include <variant>
@@ -51,12 +52,13 @@ struct Want {
   bool pattern = false;
   std::uint64_t subscribers = 0;  // With none, it is no longer wanted.
   Serial serial = 0;              // If it asks for Noted.
-  QUORATE_FIELDS(name, pattern, subscribers, serial)
+  Serial change = 0;              // If it asks for Counted.
+  QUORATE_FIELDS(name, pattern, subscribers, serial, change)
 };
 // It asks for a heartbeat, which the hub sends after a round.
 struct Ask {
   Serial serial = 0;
-  std::optional<ShardId> leads;  // A gateway's PUBLISH counts the subscribers at primaries.
+  std::optional<ShardId> leads;  // At level 4, a gateway's PUBLISH counts the subscribers at primaries.
   QUORATE_FIELDS(serial, leads)
 };
 // It replaces all that the listener has said on this link.
@@ -64,7 +66,9 @@ struct Listen {
   Ask ask;
   std::optional<Place> from;
   std::vector<Want> wants;
-  QUORATE_FIELDS(ask, from, wants)
+  ListenerId listener;
+  bool counted = false;  // Its subscribers rely on the roster.
+  QUORATE_FIELDS(ask, from, wants, listener, counted)
 };
 struct Leave {};
 
@@ -100,13 +104,25 @@ struct Dismissed {
   HubAddress hub;
   QUORATE_FIELDS(hub)
 };
+// Every copy of the hub's shard has the listener's numbers of subscribers, up to this Want or Listen.
+struct Counted {
+  Serial change = 0;
+  QUORATE_FIELDS(change)
+};
+// The login of a gateway's link may not listen to this name, or the link has too many.
+struct Refused {
+  std::string_view name;
+  bool pattern = false;
+  std::string_view error;
+  QUORATE_FIELDS(name, pattern, error)
+};
 
 }  // namespace frame
 
 struct Frame {
   using Body = std::variant<frame::Offer, frame::Taken, frame::Declined, frame::Want, frame::Ask,
                             frame::Listen, frame::Leave, frame::Noted, frame::Started, frame::Delivery,
-                            frame::Heartbeat, frame::Dismissed>;
+                            frame::Heartbeat, frame::Dismissed, frame::Counted, frame::Refused>;
 
   Lane lane = 0;
   Body body;

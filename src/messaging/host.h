@@ -19,9 +19,10 @@ struct Ticket {
   std::uint64_t reply = 0;  // 0 if none waits.
 };
 
-class Host {
+// All that a Listener needs. A gateway is no more than this.
+class ListenerHost {
  public:
-  virtual ~Host() = default;
+  virtual ~ListenerHost() = default;
 
   // ---- Links ----
 
@@ -31,6 +32,19 @@ class Host {
   virtual std::size_t unsent(LinkId link) const = 0;
   virtual void close(LinkId link) = 0;  // No event follows for it.
 
+  // ---- Clients ----
+
+  // It was published at `made_at` or earlier, and is not for those who have subscribed since, nor for a name
+  // that fails Listener::is_noted.
+  virtual void deliver(const Post& post, Place place, Instant made_at) = 0;
+  // Closes the subscribers of a channel or pattern, who may have missed a message.
+  virtual void miss(std::string_view name, bool pattern) = 0;
+  // One of the things that the reply waits for has ended. If it has failed, the reply must be in doubt.
+  virtual void settle(Ticket ticket, bool succeeded) = 0;
+};
+
+class Host : public ListenerHost {
+ public:
   // ---- The shard that this node leads ----
 
   virtual bool is_open(Slot slot, bool write) = 0;
@@ -41,16 +55,9 @@ class Host {
   // Exchange::end_round follows once all that has been written is durable on every copy, or that is given up.
   virtual void begin_round(Round round) = 0;
 
-  // ---- Clients ----
+  // ---- Its hubs ----
 
   virtual bool matches(std::string_view pattern, std::string_view channel) const = 0;
-  // It was published at `made_at` or earlier, and is not for those who have subscribed since, nor for a name
-  // that fails Listener::is_noted.
-  virtual void deliver(const Post& post, Place place, Instant made_at) = 0;
-  // Closes the subscribers of a channel or pattern, who may have missed a message.
-  virtual void miss(std::string_view name, bool pattern) = 0;
-  // One of the things that the reply waits for has ended. If it has failed, the reply must be in doubt.
-  virtual void settle(Ticket ticket, bool succeeded) = 0;
   // A hub has stopped sending on a link that is full.
   virtual void count_overflow() {}
 };

@@ -22,6 +22,8 @@ Hub::Hub(Parts parts, Lane lane, Epoch epoch, Instant now)
       trim_through_(log_.end().number) {
   batches_.push_back({parts_.rounds.next(), log_.end().number});
   if (QUORATE_BROKEN("P1_inherited")) committed_ = log_.end();
+  for (const auto& [listener, names] : log_.roster().names()) heard_at_[listener] = now;
+  if (!heard_at_.empty()) strike_at_ = now + parts.limits.count_for;
 }
 
 void Hub::take(LinkId from, const frame::Offer& offer, Instant now) {
@@ -33,25 +35,55 @@ void Hub::take(LinkId from, const frame::Offer& offer, Instant now) {
     offered_[from].push_back({offer.serial, std::string(offer.post), now - Duration(offer.age_micros), now});
 }
 
-void Hub::take(LinkId from, const frame::Listen& listen) {
+void Hub::take(LinkId from, const frame::Listen& listen, Instant now) {
+  // A listener has one session. What it said on a link that it has left may come late.
+  const auto rival =
+      std::ranges::find(sessions_, listen.listener, [](const auto& each) { return each.second.listener; });
+  if (listen.listener && rival != sessions_.end()) {
+    if (rival->second.listen > listen.ask.serial) return;
+    forget_listener(rival->first);
+  }
   forget_listener(from);
-  sessions_[from] = {listen.ask.serial, listen.from, listen.ask.serial};
-  for (const frame::Want& want : listen.wants) audience_.set(from, want);
-  take(from, listen.ask);
+  const Serial serial = listen.ask.serial;
+  sessions_[from] = {.listen = serial,
+                     .from = listen.from,
+                     .last_want = serial,
+                     .listener = listen.listener,
+                     .counted = listen.counted,
+                     .last_change = serial};
+  for (const frame::Want& want : listen.wants)
+    audience_.set(from, {want.pattern, std::string(want.name)}, want.subscribers);
+  if (listen.listener) {
+    std::set<Name>& names = unrecorded_[from];
+    if (audience_.names().contains(from)) names = audience_.names().at(from);
+    if (const auto& recorded = log_.roster().names();
+        recorded.contains(listen.listener) && !QUORATE_BROKEN("P9_replace"))
+      names.insert(recorded.at(listen.listener).begin(), recorded.at(listen.listener).end());
+  }
+  take(from, listen.ask, now);
 }
 
 void Hub::take(LinkId from, const frame::Want& want) {
   const auto session = sessions_.find(from);
   if (session == sessions_.end()) return;
-  audience_.set(from, want);
+  Name name{want.pattern, std::string(want.name)};
+  audience_.set(from, name, want.subscribers);
+  if (session->second.listener) {
+    unrecorded_[from].insert(std::move(name));
+    session->second.last_change = want.change;
+  }
   if (want.serial == 0) return;
   session->second.last_want = want.serial;
   if (session->second.started) parts_.wires.send(from, lane_, frame::Noted{want.serial, *committed_});
 }
 
-void Hub::take(LinkId from, const frame::Ask& ask) {
+void Hub::take(LinkId from, const frame::Ask& ask, Instant now) {
   const auto session = sessions_.find(from);
   if (session == sessions_.end()) return;
+  if (const ListenerId listener = session->second.listener) {
+    heard_at_[listener] = now;
+    strike_at_ = std::min(strike_at_, now + parts_.limits.count_for);
+  }
   // A shard has one primary. A former one that has fallen silent never says that it has stopped leading.
   if (ask.leads && ask.leads != session->second.leads) {
     for (auto& [link, other] : sessions_) {
@@ -65,6 +97,7 @@ void Hub::take(LinkId from, const frame::Ask& ask) {
 void Hub::forget_listener(LinkId link) {
   if (sessions_.erase(link) == 0) return;
   audience_.forget(link);
+  unrecorded_.erase(link);
   std::erase_if(asked_, [&](const Asked& asked) { return asked.from == link; });
 }
 
@@ -84,12 +117,14 @@ Instant Hub::tick(Instant now) {
   commit(now);
   bool moving = append_offered(now);
   moving &= answer_asks(now);
+  moving &= record_counts();
+  moving &= strike_silent(now);
   moving &= trim(now);
   if (!batches_.empty()) moving &= parts_.rounds.pursue(batches_.front().round, slot_of_hub(lane_));
-  return !moving ? now + kTryGateEvery : made_at_.empty() ? kNever : trim_at_;
+  return !moving ? now + kTryGateEvery : std::min(strike_at_, made_at_.empty() ? kNever : trim_at_);
 }
 
-// These three return false if they wait for the gate, or for an earlier message.
+// These return false if they wait for the gate, or for an earlier message.
 bool Hub::append_offered(Instant now) {
   if (offered_.empty()) return true;
   if (!parts_.host.is_open(slot_of_hub(lane_), true)) return false;
@@ -154,6 +189,52 @@ void Hub::append(std::string_view post, Instant made_at) {
   if (log_.origins() < origins) append(encoded(Post{.kind = Post::Kind::kLoss}), made_at);
 }
 
+// A session's counts wait until it has started, so that Counted follows Started.
+bool Hub::record_counts() {
+  if (unrecorded_.empty()) return true;
+  if (!parts_.host.is_open(slot_of_hub(lane_), true)) return false;
+  std::map<LinkId, Serial> counted;
+  std::erase_if(unrecorded_, [&](const auto& each) {
+    const auto& [link, names] = each;
+    const Session& session = sessions_.at(link);
+    if (!session.started) return false;
+    for (const Name& name : names) {
+      const std::size_t subscribers = audience_.subscribers_at(link, name);
+      if (subscribers != log_.roster().subscribers_at(session.listener, name))
+        parts_.host.write(slot_of_hub(lane_),
+                          change::Count{session.listener, name.text, name.pattern, subscribers});
+    }
+    counted[link] = session.last_change;
+    if (QUORATE_BROKEN("P9_round")) parts_.wires.send(link, lane_, frame::Counted{session.last_change});
+    return true;
+  });
+  if (!counted.empty()) batches_.push_back({parts_.rounds.want(), log_.end().number, {}, std::move(counted)});
+  return true;
+}
+
+bool Hub::strike_silent(Instant now) {
+  if (now < strike_at_) return true;
+  if (!parts_.host.is_open(slot_of_hub(lane_), true)) return false;
+  strike_at_ = kNever;
+  std::erase_if(heard_at_, [&](const auto& each) {
+    const auto [listener, heard_at] = each;
+    if (const Instant due = heard_at + parts_.limits.count_for; now < due)
+      return strike_at_ = std::min(strike_at_, due), false;
+    const auto session =
+        std::ranges::find(sessions_, listener, [](const auto& one) { return one.second.listener; });
+    if (session != sessions_.end()) {
+      parts_.wires.send(session->first, lane_, frame::Dismissed{});
+      forget_listener(session->first);
+    }
+    if (!log_.roster().names().contains(listener) || QUORATE_BROKEN("P9_strike")) return true;
+    QUORATE_PROBE("listener_struck_off");
+    parts_.host.write(slot_of_hub(lane_), change::Strike{listener});
+    parts_.rounds.want();
+    return true;
+  });
+  return true;
+}
+
 void Hub::commit(Instant now) {
   for (; !batches_.empty() && parts_.rounds.has_committed(batches_.front().round); batches_.pop_front()) {
     const Batch& batch = batches_.front();
@@ -164,6 +245,7 @@ void Hub::commit(Instant now) {
     }
     committed_ = log_.place_of(batch.end);
     for (const auto& [link, serial] : batch.taken) parts_.wires.send(link, lane_, frame::Taken{serial});
+    for (const auto& [link, serial] : batch.counted) parts_.wires.send(link, lane_, frame::Counted{serial});
   }
   if (bytes_since_heartbeat_ < parts_.limits.log_bytes / kStepsInALog) return;
   bytes_since_heartbeat_ = 0;
@@ -192,7 +274,10 @@ bool Hub::answer_asks(Instant now) {
 
 void Hub::start(LinkId link, Session& session, Instant now) {
   session.started = true;
-  const bool resumes = session.from && *session.from <= *committed_ && log_.reaches(*session.from);
+  // What was published after it was struck off has not counted its subscribers.
+  const bool struck =
+      session.counted && !QUORATE_BROKEN("P9_struck") && !log_.roster().names().contains(session.listener);
+  const bool resumes = session.from && !struck && *session.from <= *committed_ && log_.reaches(*session.from);
   const Place from = resumes ? *session.from : *committed_;
   parts_.wires.send(link, lane_, frame::Started{session.listen, {session.last_want, from}});
   if (QUORATE_BROKEN("P2_replay")) return;
@@ -209,7 +294,7 @@ void Hub::forward(std::uint64_t number, std::optional<LinkId> only, Instant now)
   const auto add = [&](LinkId link, std::size_t /*subscribers*/) {
     if (only.value_or(link) == link && sessions_.at(link).started) receivers.push_back(link);
   };
-  if (!post.is_loss()) audience_.for_each(post.channel, add);
+  if (!post.is_loss()) audience_.for_each(post.channel, matcher(), add);
   if (post.is_loss()) std::ranges::for_each(sessions_, [&](auto& each) { add(each.first, 0); });
   if (receivers.empty()) return;
   std::ranges::sort(receivers);
@@ -255,7 +340,7 @@ bool Hub::trim(Instant now) {
 
 std::size_t Hub::audience_beyond(ShardId shard, std::string_view channel) const {
   std::size_t count = 0;
-  audience_.for_each(channel, [&](LinkId link, std::size_t subscribers) {
+  audience_.for_each(channel, matcher(), [&](LinkId link, std::size_t subscribers) {
     if (sessions_.at(link).leads.value_or(shard) != shard) count += subscribers;
   });
   return count;

@@ -18,6 +18,8 @@ struct HubLimits {
   std::size_t waiting_bytes = 72 << 20;
   std::size_t stalled_bytes = 4 << 20;
   Duration stalls_after = 1s;
+  // A listener that has been silent for this long is struck off the roster.
+  Duration count_for = 10s;
 };
 
 class Hub {
@@ -33,9 +35,9 @@ class Hub {
   Hub(Parts parts, Lane lane, Epoch epoch, Instant now);
 
   void take(LinkId from, const frame::Offer& offer, Instant now);
-  void take(LinkId from, const frame::Listen& listen);
+  void take(LinkId from, const frame::Listen& listen, Instant now);
   void take(LinkId from, const frame::Want& want);
-  void take(LinkId from, const frame::Ask& ask);
+  void take(LinkId from, const frame::Ask& ask, Instant now);
   void forget_listener(LinkId link);
   void link_closed(LinkId link);
   // Tells its publishers and listeners to look elsewhere.
@@ -43,7 +45,7 @@ class Hub {
   // Returns when it is next due.
   Instant tick(Instant now);
 
-  // How many subscribers at the primaries of other shards a message would reach.
+  // For protocol level 4: how many subscribers at the primaries of other shards a message would reach.
   std::size_t audience_beyond(ShardId shard, std::string_view channel) const;
 
  private:
@@ -58,6 +60,7 @@ class Hub {
     Round round;
     std::uint64_t end;
     std::map<LinkId, Serial> taken;
+    std::map<LinkId, Serial> counted;
   };
   struct Asked {
     LinkId from;
@@ -70,16 +73,23 @@ class Hub {
     Serial last_want;
     std::optional<ShardId> leads;
     bool started = false;
+    ListenerId listener;
+    bool counted = false;  // As its Listen has said.
+    Serial last_change = 0;
   };
 
   bool append_offered(Instant now);
   bool admit(const Offered& offered, bool overdue);
   void append(std::string_view post, Instant made_at);
+  bool record_counts();
+  bool strike_silent(Instant now);
   void commit(Instant now);
   bool answer_asks(Instant now);
   void start(LinkId link, Session& session, Instant now);
   void forward(std::uint64_t number, std::optional<LinkId> only, Instant now);
   bool trim(Instant now);
+
+  auto matcher() const { return std::bind_front(&Host::matches, &parts_.host); }
 
   const Parts parts_;
   const Lane lane_;
@@ -93,7 +103,10 @@ class Hub {
   std::deque<Instant> made_at_;     // No earlier than each entry of the log was published.
 
   std::map<LinkId, Session> sessions_;
-  Audience audience_{parts_.host};
+  Audience<LinkId> audience_;
+  std::map<LinkId, std::set<Name>> unrecorded_;  // The roster may differ from the audience in these.
+  std::map<ListenerId, Instant> heard_at_;
+  Instant strike_at_ = kNever;
   std::deque<Asked> asked_;
   std::size_t bytes_since_heartbeat_ = 0;
 

@@ -41,33 +41,43 @@ bool Ledger::apply(Slot slot, const Change& change) {
   const Lane lane = slot * kLanes / kSlotCount;
   LaneLog& log = logs_[lane];
   const bool at_hub = slot == slot_of_hub(lane);
-  return std::visit(Overloaded{[&](const change::Append& append) {
-                                 const std::optional<Post> post = decoded<Post>(append.post);
-                                 if (at_hub && post) log.append(append, post->id);
-                                 return at_hub && post;
-                               },
-                               [&](const change::Trim& trim) {
-                                 if (at_hub) log.trim(trim.through);
-                                 return at_hub;
-                               },
-                               [&](const change::Restart& restart) {
-                                 if (!at_hub) return false;
-                                 log = {};
-                                 log.start_ = restart.start;
-                                 for (const Latest& each : restart.origins)
-                                   log.origins_[each.id.origin] = each;
-                                 return true;
-                               },
-                               [&](const change::Keep& keep) {
-                                 const std::optional<Post> post = decoded<Post>(keep.post);
-                                 if (!post) return false;
-                                 forget(post->id);  // A snapshot brings it again, in its true order.
-                                 arrivals_[post->id] = ++last_arrival_;
-                                 kept_[last_arrival_] = {slot, std::string(keep.post)};
-                                 return true;
-                               },
-                               [&](const change::Forget& sent) { return forget(sent.id), true; }},
-                    change);
+  return std::visit(
+      Overloaded{
+          [&](const change::Append& append) {
+            const std::optional<Post> post = decoded<Post>(append.post);
+            if (at_hub && post) log.append(append, post->id);
+            return at_hub && post;
+          },
+          [&](const change::Trim& trim) {
+            if (at_hub) log.trim(trim.through);
+            return at_hub;
+          },
+          [&](const change::Restart& restart) {
+            if (!at_hub) return false;
+            log = {};
+            log.start_ = restart.start;
+            for (const Latest& each : restart.origins) log.origins_[each.id.origin] = each;
+            return true;
+          },
+          [&](const change::Keep& keep) {
+            const std::optional<Post> post = decoded<Post>(keep.post);
+            if (!post) return false;
+            forget(post->id);  // A snapshot brings it again, in its true order.
+            arrivals_[post->id] = ++last_arrival_;
+            kept_[last_arrival_] = {slot, std::string(keep.post)};
+            return true;
+          },
+          [&](const change::Forget& sent) { return forget(sent.id), true; },
+          [&](const change::Count& count) {
+            if (at_hub)
+              log.roster_.set(count.listener, {count.pattern, std::string(count.name)}, count.subscribers);
+            return at_hub;
+          },
+          [&](const change::Strike& strike) {
+            if (at_hub) log.roster_.forget(strike.listener);
+            return at_hub;
+          }},
+      change);
 }
 
 void Ledger::forget(PostId id) {
@@ -106,11 +116,16 @@ Trail Ledger::trail_of_all() const {
 void Ledger::describe(const SlotSet& slots, const Record& record) const {
   for (Lane lane = 0; lane < kLanes; ++lane) {
     const LaneLog& log = logs_[lane];
-    if (!slots.contains(slot_of_hub(lane)) || log.end() == Place()) continue;
+    if (!slots.contains(slot_of_hub(lane)) || log.is_blank()) continue;
     change::Restart restart{log.start_};
     for (const auto& [origin, latest] : log.origins_) restart.origins.push_back(latest);
     record(slot_of_hub(lane), restart);
     for (const auto& [epoch, post] : log.entries_) record(slot_of_hub(lane), change::Append{epoch, post});
+    for (const auto& [listener, names] : log.roster_.names()) {
+      for (const Name& name : names)
+        record(slot_of_hub(lane),
+               change::Count{listener, name.text, name.pattern, log.roster_.subscribers_at(listener, name)});
+    }
   }
   for (const auto& [arrival, kept] : kept_) {
     if (slots.contains(kept.slot)) record(kept.slot, change::Keep{kept.post});
@@ -119,7 +134,7 @@ void Ledger::describe(const SlotSet& slots, const Record& record) const {
 
 void Ledger::describe_drop(const SlotSet& slots, const Record& record) const {
   for (Lane lane = 0; lane < kLanes; ++lane) {
-    if (slots.contains(slot_of_hub(lane)) && logs_[lane].end() != Place())
+    if (slots.contains(slot_of_hub(lane)) && !logs_[lane].is_blank())
       record(slot_of_hub(lane), change::Restart{});
   }
   for (const auto& [id, arrival] : arrivals_) {

@@ -1,6 +1,7 @@
-// The messages that every copy of a shard holds: the logs of the lanes whose hub it is (P1), and the messages
-// of its own writes that no hub is known to have (P3). It belongs to the shard's data, and changes only by
-// entries of the shard's stream, so it follows its slots through failovers, moves and restarts.
+// The messages that every copy of a shard holds: the logs of the lanes whose hub it is (P1), with their
+// rosters (P9), and the messages of its own writes that no hub is known to have (P3). It belongs to the
+// shard's data, and changes only by entries of the shard's stream, so it follows its slots through failovers,
+// moves and restarts.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,6 +12,7 @@
 #include <string>
 #include <variant>
 
+#include "messaging/audience.h"
 #include "messaging/trail.h"
 
 namespace quorate::messaging {
@@ -22,7 +24,7 @@ struct Latest {
   QUORATE_FIXED_FIELDS(id, at)
 };
 
-// These are a file format. The first three belong to the slot of a lane's hub.
+// These are a file format. All but Keep and Forget belong to the slot of a lane's hub.
 namespace change {
 struct Append {
   Epoch epoch;
@@ -33,7 +35,7 @@ struct Trim {
   std::uint64_t through = 0;
   QUORATE_FIELDS(through)
 };
-// Empties the log. A snapshot begins a lane with it.
+// Empties the log and its roster. A snapshot begins a lane with it.
 struct Restart {
   Place start;
   std::vector<Latest> origins;
@@ -47,8 +49,23 @@ struct Forget {
   PostId id;
   QUORATE_FIELDS(id)
 };
+struct Count {
+  ListenerId listener;
+  std::string_view name;
+  bool pattern = false;
+  std::uint64_t subscribers = 0;
+  QUORATE_FIELDS(listener, name, pattern, subscribers)
+};
+struct Strike {
+  ListenerId listener;
+  QUORATE_FIELDS(listener)
+};
 }  // namespace change
-using Change = std::variant<change::Append, change::Trim, change::Restart, change::Keep, change::Forget>;
+using Change = std::variant<change::Append, change::Trim, change::Restart, change::Keep, change::Forget,
+                            change::Count, change::Strike>;
+
+// The subscribers of the whole cluster, by which a gateway's PUBLISH counts.
+using Roster = Audience<ListenerId>;
 
 class LaneLog {
  public:
@@ -67,6 +84,8 @@ class LaneLog {
   // The number of the origin's last message, or 0. Only the origins that were last heard of are remembered.
   std::uint64_t latest_of(std::uint64_t origin) const;
   std::size_t origins() const { return origins_.size(); }
+  const Roster& roster() const { return roster_; }
+  bool is_blank() const { return end() == Place() && roster_.names().empty(); }
 
  private:
   friend class Ledger;
@@ -83,6 +102,7 @@ class LaneLog {
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
   absl::btree_map<std::uint64_t, Latest> origins_;
+  Roster roster_;
 };
 
 class Ledger {

@@ -1,5 +1,6 @@
 #include "messaging/listener.h"
 
+#include "base/overloaded.h"
 #include "base/testing.h"
 
 namespace quorate::messaging {
@@ -10,22 +11,27 @@ constexpr Duration kAskEvery = 1s;
 }  // namespace
 
 bool Listener::want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket) {
-  const Name key(pattern, name);
+  const Name key{pattern, std::string(name)};
   const std::size_t before = std::exchange(wanted_[key], subscribers);
   const Serial serial = before == 0 && subscribers > 0 ? ++serials_ : 0;
   if (serial != 0) unnoted_[key] = {serial};
   if (subscribers == 0) wanted_.erase(key), unnoted_.erase(key);
-  if (state_ != State::kApart) wires_.send_to_hub(lane_, frame::Want{name, pattern, subscribers, serial});
+  if (id_) changed_ = ++serials_;
+  on_roster_ &= !wanted_.empty();
+  if (state_ != State::kApart)
+    wires_.send_to_hub(lane_, frame::Want{name, pattern, subscribers, serial, changed_});
   const auto unnoted = unnoted_.find(key);
-  if (subscribers <= before || unnoted == unnoted_.end() || ticket.reply == 0) return false;
-  waiting_.emplace_back(unnoted->second.serial, ticket);
+  if (ticket.reply == 0 || (!id_ && (subscribers <= before || unnoted == unnoted_.end()))) return false;
+  waiting_.push_back({id_ ? changed_ : unnoted->second.serial, ticket});
   return true;
 }
 
-std::map<Listener::Name, std::size_t> Listener::give_up_names() {
+std::map<Name, std::size_t> Listener::give_up_names() {
   stop_waiting();
   unnoted_.clear();
   detector_.reset();
+  changed_ = 0;
+  on_roster_ = false;
   if (std::exchange(state_, State::kApart) != State::kApart) wires_.send_to_hub(lane_, frame::Leave{});
   return std::exchange(wanted_, {});
 }
@@ -41,13 +47,27 @@ bool Listener::catch_up(Serial since) {
 }
 
 Place Listener::covered(std::string_view name, bool pattern) const {
-  const auto unnoted = unnoted_.find(Name(pattern, name));
+  const auto unnoted = unnoted_.find({pattern, std::string(name)});
   return unnoted == unnoted_.end() ? place() : unnoted->second.owed_after.value_or(Place());
 }
 
 void Listener::restart(bool failed, Instant now) {
   state_ = State::kApart;
   failed ? backoff_.fail(now) : void(backoff_ = {});
+}
+
+std::optional<HubAddress> Listener::take(const Frame::Body& body, Instant now) {
+  std::visit(Overloaded{[&](const frame::Started& started) { take(started, now); },
+                        [&](const frame::Noted& noted) { take(noted, now); },
+                        [&](const frame::Counted& counted) { take(counted); },
+                        [&](const frame::Delivery& delivery) { take(delivery, now); },
+                        [&](const frame::Heartbeat& heartbeat) { take(heartbeat, now); },
+                        [](const auto& /*other*/) {}},
+             body);
+  const auto* const dismissed = std::get_if<frame::Dismissed>(&body);
+  if (dismissed == nullptr) return std::nullopt;
+  restart(true, now);
+  return dismissed->hub;
 }
 
 void Listener::take(const frame::Started& started, Instant now) {
@@ -70,6 +90,14 @@ void Listener::take(const frame::Noted& noted, Instant now) {
   // A new name's messages begin here, and covered() must claim none from before.
   detector_->advance(noted.from);
   note(noted);
+}
+
+// One that answers an earlier session does not speak for the Listen that has followed.
+void Listener::take(const frame::Counted& counted) {
+  if (state_ != State::kListening || counted.change < listen_) return;
+  counted_ = std::max(counted_, counted.change);
+  on_roster_ = !wanted_.empty();
+  settle_through(counted_);
 }
 
 // Times never fall, so that a subscriber who has had one message has all that follow it.
@@ -103,25 +131,38 @@ void Listener::note(const frame::Noted& noted) {
     const auto& [name, unnoted] = *next;
     if (unnoted.owed_after && *unnoted.owed_after != noted.from && !QUORATE_BROKEN("P2_promise")) {
       QUORATE_PROBE("subscription_noted_too_late");
-      host_.miss(name.second, name.first);
+      host_.miss(name.text, name.pattern);
     }
     next = unnoted_.erase(next);
   }
-  std::erase_if(waiting_, [&](const auto& waiting) {
-    return waiting.first <= noted.serial && (host_.settle(waiting.second, true), true);
+  noted_ = noted.serial;
+  if (!id_ || QUORATE_BROKEN("P9_wait")) settle_through(noted.serial);
+}
+
+void Listener::settle_through(Serial serial) {
+  std::erase_if(waiting_, [&](const Waiting& each) {
+    return each.serial <= serial && (host_.settle(each.ticket, true), true);
   });
+}
+
+// A hub whose shard takes no writes still answers, and counts nobody.
+Instant Listener::patient_until(Instant now) {
+  Waiting& oldest = waiting_.front();
+  const bool owes_only_count = unnoted_.empty() || oldest.serial <= noted_;
+  if (owes_only_count) oldest.since = std::min(oldest.since, now);
+  return std::min(silent_since_, oldest.since) + kPatience;
 }
 
 void Listener::stop_waiting() {
   for (auto& [name, unnoted] : unnoted_) unnoted.owed_after = unnoted.owed_after.value_or(place());
-  for (const auto& [serial, ticket] : std::exchange(waiting_, {})) host_.settle(ticket, true);
+  settle_through(UINT64_MAX);
 }
 
 // Those who still wait for their confirmation are owed nothing.
 void Listener::close_subscribers() {
   for (const auto& [name, subscribers] : wanted_) {
     const auto unnoted = unnoted_.find(name);
-    if (unnoted == unnoted_.end() || unnoted->second.owed_after) host_.miss(name.second, name.first);
+    if (unnoted == unnoted_.end() || unnoted->second.owed_after) host_.miss(name.text, name.pattern);
   }
 }
 
@@ -144,14 +185,16 @@ Instant Listener::deaf_at() const {
 void Listener::listen(Instant now) {
   frame::Listen listen{ask(now), detector_ ? std::optional(place()) : std::nullopt};
   for (const auto& [name, subscribers] : wanted_)
-    listen.wants.push_back({name.second, name.first, subscribers});
+    listen.wants.push_back({name.text, name.pattern, subscribers});
+  listen.listener = id_;
+  listen.counted = on_roster_;
   listen_ = asked_;
   state_ = State::kStarting;
   wires_.send_to_hub(lane_, std::move(listen));
 }
 
 Instant Listener::tick(Instant now) {
-  if (wanted_.empty()) {
+  if (is_idle()) {
     if (std::exchange(state_, State::kApart) != State::kApart) wires_.send_to_hub(lane_, frame::Leave{});
     if (!waiting_.empty()) stop_waiting();
     detector_.reset();
@@ -165,8 +208,8 @@ Instant Listener::tick(Instant now) {
     return silent_since_ = stale_since_ = kNever, due;
 
   silent_since_ = std::min(silent_since_, now);
-  if (!waiting_.empty() && (hub_down_ || now >= silent_since_ + kPatience)) stop_waiting();
-  if (!waiting_.empty()) due = std::min(due, silent_since_ + kPatience);
+  if (!waiting_.empty() && (hub_down_ || now >= patient_until(now))) stop_waiting();
+  if (!waiting_.empty()) due = std::min(due, patient_until(now));
   if (hub_down_) unanswered_.clear();
   stale_since_ = hub_down_ ? now : std::min(stale_since_, now);
   if (now >= deaf_at() && !QUORATE_BROKEN("P2_silence")) {

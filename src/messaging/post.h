@@ -45,6 +45,9 @@ struct Place {
   friend auto operator<=>(const Place&, const Place&) = default;
 };
 
+// Names one run of a node's listener, or of a gateway's. It is random, and none at protocol level 4.
+using ListenerId = Strong<struct MessageListenerTag>;
+
 // A request's place among those of a gateway's client.
 struct Turn {
   bool may_overtake() const { return number % 2 == 1; }

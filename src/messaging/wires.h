@@ -29,7 +29,7 @@ class Wires {
   static constexpr LinkId kSelf{UINT64_MAX};
   using Hubs = std::array<HubAddress, kLanes>;
 
-  explicit Wires(Host& host) : host_(host) {}
+  explicit Wires(ListenerHost& host) : host_(host) {}
 
   // These three return the lanes that now have another link, or none.
   LaneSet follow_map(const Address& self, const Hubs& hubs);
@@ -52,7 +52,7 @@ class Wires {
  private:
   LaneSet turn_to(Lane lane, const HubAddress& hub);
 
-  Host& host_;
+  ListenerHost& host_;
   Address self_;
   Hubs mapped_;
   Hubs hubs_;

@@ -65,6 +65,9 @@ class CommandHost final : public FamilyHost {
   void interest(std::string_view name, bool pattern, std::size_t subscribers) override {
     parts_.messenger.interest(name, pattern, subscribers);
   }
+  void pass_to_own_hub(const commands::Session& link, std::string_view frame) override {
+    parts_.messenger.pass_to_own_hub(link, frame);
+  }
   std::uint64_t undelivered(std::uint64_t through) override { return parts_.messenger.undelivered(through); }
   std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark) override {
     return parts_.messenger.unheard(lanes, mark);

@@ -13,7 +13,7 @@ constexpr Duration kProgressEvery = 500ms;
 
 void write_shard(resp::Writer& out, const Routing& routing, const Routing::Shard& shard) {
   using enum Routing::Shard::State;
-  out.array(9);
+  out.array(10);
   out.integer(shard.id.value);
   out.integer(static_cast<std::int64_t>(shard.epoch.value));
   out.bulk(shard.state == kServing ? "serving" : shard.state == kElecting ? "electing" : "down");
@@ -28,6 +28,7 @@ void write_shard(resp::Writer& out, const Routing& routing, const Routing::Shard
   for (const Routing::NodeIndex replica : shard.replicas) out.bulk(routing.nodes[replica].address.text());
   out.integer(static_cast<std::int64_t>(shard.recovery.value));
   out.integer(shard.loading && shard.state == kDown ? 1 : 0);
+  out.integer(shard.state == kDown && !routing.isolated && !routing.too_few_voters ? 1 : 0);
 }
 
 Gateways::Gateways(const Clients& clients, Dispatcher& dispatcher)

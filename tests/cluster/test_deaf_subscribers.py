@@ -1,7 +1,9 @@
 """A subscriber or cache that can no longer hear is told so, though no connection has broken."""
 
+import time
+
 import pytest
-from harness import key_slot, wait_until
+from harness import wait_until
 from harness.network import drop_packets, private_network
 from test_tracking import EVERYTHING, Cache
 
@@ -31,16 +33,29 @@ def expect_closed(*subscribers):
             subscriber.read()
 
 
-def test_a_subscriber_is_closed_if_all_of_its_nodes_freeze(make_cluster):
+@pytest.mark.parametrize("shards", [[1], [0, 1], [0, 1, 2]])
+def test_a_subscriber_is_closed_if_all_of_its_nodes_freeze(make_cluster, shards):
     cluster = make_cluster()
-    channel = next(
-        tag for n in range(999) if key_slot(tag := f"{{{n}}}") % 8 == 0 and cluster.shard_of(tag) == 1
-    )
     subscriber = cluster.add_gateway().connect()
-    assert subscriber.call("SUBSCRIBE", channel)[2] == 1
-    for node in cluster.copies(1):
+    assert subscriber.call("SUBSCRIBE", cluster.key(1))[2] == 1
+    for node in [node for shard in shards for node in cluster.copies(shard)]:
         node.pause()
     expect_closed(subscriber)
+
+
+@pytest.mark.slow
+def test_a_subscriber_outlasts_a_hub_that_is_known_to_be_down(make_cluster):
+    cluster = make_cluster(replicas=0)
+    gateway, hub, key = cluster.add_gateway(), cluster.primary(0), cluster.key(1)
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "news")[2] == 1
+        hub.kill()
+        assert (
+            gateway.call("EVAL", "redis.call('PUBLISH', 'news', redis.call('INCR', KEYS[1]))", 1, key) is None
+        )
+        time.sleep(7.5)
+        hub.start()
+        assert subscriber.read() == ["message", "news", "1"]
 
 
 def test_a_cache_needs_an_answer_from_its_node_and_not_just_from_the_next_kernel(make_cluster):
@@ -62,7 +77,9 @@ def test_subscribers_are_closed_if_their_primary_stays_out_of_reach(network, mak
     with node.connect() as admin:
         assert admin.call("PING") == "PONG"
         drop_packets(f"tcp dport {node.port} tcp flags syn")
-        assert admin.call("CLIENT", "KILL", "TYPE", "pubsub") == len(subscribers)
+        assert (
+            admin.call("CLIENT", "KILL", "TYPE", "pubsub") == 3
+        )  # To the hub, for shard channels and for events.
     expect_closed(*subscribers)
 
 
@@ -73,7 +90,7 @@ def test_idle_subscribers_of_a_healthy_node_stay(make_cluster):
     def questions():
         return int(node.info().get("cmdstat_gateway|served", "calls=0").split(",")[0].removeprefix("calls="))
 
-    wait_until(lambda: questions() >= 4 * len(subscribers), "four questions on each link", 60)
+    wait_until(lambda: questions() >= 8, "four questions on each of two idle links", 60)
     for subscriber in subscribers:
         with subscriber:
             assert subscriber.call("PING") == ["pong", ""]

@@ -5,6 +5,7 @@ import itertools
 import pytest
 import redis
 from harness import PATIENT, wait_until
+from test_message_order import feed_ports
 
 
 def test_a_cache_makes_room_for_fare_holds_and_its_evictions_outlast_a_failover(make_cluster):
@@ -104,8 +105,7 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
             assert one.read()[2] == "expired"
 
         expire_one_in_each_shard()
-        wait_until(lambda: all(node.call("PUBSUB", "NUMPAT") == 1 for node in cluster.nodes), "the replicas")
-        wait_until(lambda: all(node.call("PUBSUB", "CHANNELS") for node in cluster.copies(1)), "the replicas")
+        wait_until(lambda: all(map(feed_ports, cluster.nodes)), "the replicas")
         old = cluster.primary(1)
         old.terminate()
         expire_one_in_each_shard()
@@ -119,7 +119,7 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
 
         assert client.call("PFADD", "riders", "a", "b") == 1
         assert client.call("PFCOUNT", "riders") == 2
-    wait_until(lambda: not any(node.call("PUBSUB", "NUMPAT") for node in cluster.awake()), "the end")
+    wait_until(lambda: not any(map(feed_ports, cluster.awake())), "the end")
 
 
 # Each call writes a tenth of a batch, since a whole batch comes near `script-time` under ThreadSanitizer.

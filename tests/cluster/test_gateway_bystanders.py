@@ -39,18 +39,27 @@ def test_commands_with_no_key_leave_a_shard_that_cannot_be_reached(make_cluster)
     assert len(gateway.call("TIME")) == 2
 
 
-def test_messages_leave_a_shard_that_refuses_writes(make_cluster):
+@pytest.mark.parametrize("refusing", [0, 1, 2])
+def test_only_the_hubs_shard_stops_messages_by_refusing_writes(make_cluster, refusing):
     cluster = make_cluster()
-    gateway = cluster.add_gateway()
-    home = home_of(cluster, gateway)
-    copies = [cluster.copies(shard) for shard in range(3)]
+    gateway, copies = cluster.add_gateway(), [cluster.copies(shard) for shard in range(3)]
     for shard, (_, replica, _) in enumerate(copies):  # So that no shard has a copy to lend.
         replica.kill()
         assert cluster.call("SET", cluster.key(shard), 1) == "OK"
-    cluster.kill(next(replicas for primary, *replicas in copies if primary is home))
-    key = cluster.key(next(shard for shard in range(3) if copies[shard][0] is home))
-    wait_until(lambda: "NOREPLICAS" in home.call("SET", key, 1), "the shard to refuse writes")
-    assert gateway.call("PUBLISH", "news", 1) == 0
+    (primary, *replicas), key, healthy = (
+        copies[refusing],
+        cluster.key(refusing),
+        cluster.key((refusing + 1) % 3),
+    )
+    cluster.kill(replicas)
+    wait_until(lambda: "NOREPLICAS" in primary.call("SET", key, 1), "the shard to refuse writes")
+    reply = gateway.call("PUBLISH", "news", 1)
+    assert reply.code == "NOREPLICAS" if refusing == 0 else reply == 0
+    with gateway.connect() as client:
+        assert (
+            client.pipeline([("MULTI",), ("SET", healthy, 2), ("PUBLISH", "news", 2), ("EXEC",)])[-1][0]
+            == "OK"
+        )
 
 
 def test_a_shard_drops_the_replies_of_idle_clients(make_cluster):
@@ -96,10 +105,14 @@ def test_a_crowd_opens_its_links_a_few_at_a_time(make_cluster, command):
         node.pause()
         for client in crowd:
             client.send(command)
-        wait_until(lambda: gateway.metric("commands_total") == read + 100, "the gateway to read them")
+        if command[0] == "BLPOP":  # A subscription is not counted until a node has allowed it.
+            wait_until(lambda: gateway.metric("commands_total") == read + 100, "the gateway to read them")
         assert gateway.metric("links") < 30
         node.resume()
-        wait_until(lambda: int(node.info()["connected_clients"]) > 100, "a link for each")
+        if command[0] == "BLPOP":
+            wait_until(lambda: int(node.info()["connected_clients"]) > 100, "a link for each")
+        else:
+            assert all(client.read()[2] == 1 for client in crowd) and gateway.metric("links") < 30
 
 
 @contextlib.contextmanager

@@ -46,7 +46,7 @@ def test_a_subscription_that_fails_delivers_no_message(make_cluster):
     publisher = cluster.primary(0)
     cluster.primary(1).kill()
     with gateway.connect() as client:
-        client.send(("SSUBSCRIBE", live, dead))
+        client.send(("SSUBSCRIBE", dead, live))  # The last channel's shard judges the command.
         wait_until(lambda: publisher.call("SPUBLISH", live, "early") == 1, "half of the subscription")
         with pytest.raises(ConnectionError):
             client.read()
@@ -58,13 +58,20 @@ def test_a_subscription_that_is_refused_for_want_of_a_link_delivers_no_message(m
     join = ["--port", str(gateway.port), "--join", cluster.address, "--hold-time", "4"]
     gateway.spawn(["prlimit", "--nofile=288", gateway.program, "gateway", *join])  # 48 links for subscribers.
     publishers, other = {cluster.key(n): cluster.primary(n) for n in (0, 1)}, cluster.key(0, "other")
+    passwords = [f"secret{n}" for n in range(47)]  # Each login has links of its own.
+    for node in cluster.nodes:
+        assert (
+            node.call("ACL", "SETUSER", "crowd", "on", "&*", "+@all", *(f">{each}" for each in passwords))
+            == "OK"
+        )
 
     def publish():
         return sum(node.call("SPUBLISH", channel, "early") for channel, node in publishers.items())
 
     with contextlib.ExitStack() as stack:
         client, *crowd = (stack.enter_context(wait_until(gateway.connect)) for _ in range(48))
-        assert all(each.call("SSUBSCRIBE", other) == ["ssubscribe", other, 1] for each in crowd)
+        for each, password in zip(crowd, passwords, strict=True):
+            assert each.call("AUTH", "crowd", password) == "OK" and each.call("SSUBSCRIBE", other)[2] == 1
         client.send(("SSUBSCRIBE", *publishers))
         wait_until(lambda: publish() == 1, "half of the subscription")
         assert client.read().code == "TRYAGAIN"
@@ -145,7 +152,7 @@ def test_subscribers_leave_descriptors_for_other_clients(make_cluster):
         assert all(client.call("PING") == "PONG" for client in (writer, *listeners))
         for listener in listeners:
             listener.send(("PSUBSCRIBE", "__key*"))
-        assert {listener.read()[0] == "psubscribe" for listener in listeners} == {True, False}
+        assert {listener.read()[0] == "psubscribe" for listener in listeners} == {True}
         assert gateway.metric("links") <= 20 + len(cluster.nodes)
         assert [writer.call("INCR", cluster.key(shard)) for shard in range(3)] == [1, 1, 1]
 

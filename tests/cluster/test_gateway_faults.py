@@ -141,7 +141,6 @@ def test_waiters_and_subscribers_are_carried_over_and_a_watch_is_lost(make_clust
         assert popper.read() == ["q", "job"] and reader.read() == [["s", [["1-1", ["f", "v"]]]]]
         assert watcher.pipeline([("MULTI",), ("INCR", "k"), ("EXEC",)])[-1] is None
         wait_until(lambda: heir.call("PUBSUB", "NUMSUB", "a") == ["a", 1], "the subscription to move")
-        # Both of the links for "a" bring each message, which must come once.
         for text in "12":
             assert heir.call("PUBLISH", "a", text) == 1 and listener.read() == ["message", "a", text]
         with pytest.raises(
@@ -164,20 +163,20 @@ def test_a_read_is_not_refused_along_with_another_clients_write(cluster):
         assert reader.read() == "1" and writer.read().code == "NOREPLICAS"
 
 
-def test_a_channel_with_a_hash_tag_is_published_where_it_is_heard(cluster):
+def test_a_channel_with_a_hash_tag_is_counted_and_heard_through_a_failover(cluster):
     publisher, listener = cluster.add_gateway(), cluster.add_gateway()
     channels = [cluster.key(shard) for shard in range(3)]
     with listener.connect() as subscriber:
         assert all(subscriber.call("SUBSCRIBE", channel) for channel in channels)
-        for shard, channel in enumerate(channels):
-            assert cluster.primary(shard).call("PUBSUB", "NUMSUB", channel) == [channel, 1]
+        for channel in channels:
+            assert publisher.call("PUBSUB", "NUMSUB", channel) == [channel, 1]
             assert publisher.call("PUBLISH", channel, "a") == 1 and subscriber.read() == [
                 "message",
                 channel,
                 "a",
             ]
         cluster.primary(0).pause()
-        wait_until(lambda: publisher.call("PUBLISH", channels[0], "b") == 1, "the subscriber to have moved")
+        assert publisher.call("PUBLISH", channels[0], "b") == 1
         assert subscriber.read() == ["message", channels[0], "b"]
 
 

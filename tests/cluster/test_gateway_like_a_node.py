@@ -155,9 +155,7 @@ def test_exec_with_an_argument_ends_the_transaction_and_its_watch(make_cluster):
 
 def test_a_publish_counts_the_subscribers_of_a_slow_hub(make_cluster):
     cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
-    # It is published at the first shard, and has its hub at the second.
-    channel = next(name for n in range(99) if (slot := key_slot(name := f"{{{n}}}")) < 8192 and slot % 8 >= 4)
-    hub = cluster.primary(1)
+    channel, hub = "news", cluster.primary(0)
     with cluster.add_gateway().connect() as publisher, hub.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", channel)[2] == 1
         wait_until(lambda: publisher.call("PUBLISH", channel, "first") == 1, "the hub's count")

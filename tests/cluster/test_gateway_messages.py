@@ -112,7 +112,7 @@ def test_no_event_is_lost_while_the_cluster_grows_and_shrinks(make_cluster):
         changing.result()
 
 
-@pytest.mark.parametrize("subscribe", [("SUBSCRIBE", "a"), ("SSUBSCRIBE", "a"), ("PSUBSCRIBE", "__key*")])
+@pytest.mark.parametrize("subscribe", [("SSUBSCRIBE", "a"), ("PSUBSCRIBE", "__key*")])
 def test_a_subscriber_whose_links_are_cut_is_closed(make_cluster, subscribe):
     cluster = make_cluster(shards=1)
     gateway, copies = cluster.add_gateway(), cluster.copies()
@@ -125,14 +125,17 @@ def test_a_subscriber_whose_links_are_cut_is_closed(make_cluster, subscribe):
             subscriber.read()
 
 
-def test_a_subscriber_that_keeps_one_of_two_links_stays(make_cluster):
-    cluster = make_cluster(shards=1, replicas=1, spares=1)
-    gateway, (primary, replica) = cluster.add_gateway(), cluster.copies()
+def test_a_classic_subscriber_whose_link_is_cut_stays_and_misses_nothing(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, copies = cluster.add_gateway(), cluster.copies()
     with gateway.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", "a")
-        wait_until(lambda: replica.call("CLIENT", "KILL", "TYPE", "pubsub"), "the second link")
-        wait_until(lambda: replica.call("PUBSUB", "NUMSUB", "a")[1], "that link to be back")
-        assert primary.call("PUBLISH", "a", "still here") == 1 and texts(subscriber, 1) == ["still here"]
+        gateway.pause()
+        assert sum(node.call("CLIENT", "KILL", "TYPE", "pubsub") for node in copies) == 1
+        copies[0].call("PUBLISH", "a", "meanwhile")
+        gateway.resume()
+        assert gateway.call("PUBLISH", "a", "still here") == 1
+        assert texts(subscriber, 2) == ["meanwhile", "still here"]
 
 
 def test_a_message_far_behind_a_refused_write_is_refused_too(make_cluster):
@@ -158,8 +161,7 @@ def test_messages_wait_for_a_crowd_of_subscribers_to_move(make_cluster):
         assert all(subscriber.call("SSUBSCRIBE", "news") for subscriber in crowd)
         assert heir.call("CLUSTER", "FAILOVER") == "OK"
         wait_until(lambda: heir.call("PUBSUB", "SHARDNUMSUB", "news")[1], "the first to move")
-        # The last few that have dialled get only a fixed time, which a busy machine may exceed.
-        assert client.call("SPUBLISH", "news", "moved") >= len(crowd) - 32
+        assert client.call("SPUBLISH", "news", "moved") == len(crowd)
 
 
 def test_a_message_does_not_tell_of_a_write_that_found_no_memory(make_cluster):

@@ -111,7 +111,7 @@ def test_a_full_replica_fails_no_subscription_at_a_gateway(make_cluster):
         assert gateway.call("PUBLISH", "news", "a") == 1 and subscriber.read()[-1] == "a"
 
 
-def test_a_user_whose_subscribers_have_every_link_gives_way_to_another_up_to_its_share(make_cluster, folder):
+def test_one_users_subscribers_leave_links_for_another(make_cluster, folder):
     cluster = make_cluster(shards=1, replicas=0, env=ROOT)
     for user in "crowd", "trips":
         define(cluster, folder, user, "on &* +@all")
@@ -126,14 +126,13 @@ def test_a_user_whose_subscribers_have_every_link_gives_way_to_another_up_to_its
             assert client.call("AUTH", user, user) == "OK"
             return client, client.call("SUBSCRIBE", user)
 
-        crowd, answers = zip(*(subscribe("crowd") for _ in range(48)), strict=True)
-        assert answers == (["subscribe", "crowd", 1],) * 48 and subscribe("crowd")[1].code == "TRYAGAIN"
-        assert subscribe("deaf")[1].code == "NOPERM" and not any(is_stopped(c, "PING") for c in crowd)
-        trips, answers = zip(*(subscribe("trips") for _ in range(3)), strict=True)
-        assert answers == (["subscribe", "trips", 1],) * 3 and subscribe("trips")[1].code == "TRYAGAIN"
-        assert [is_stopped(client, "PING") for client in crowd] == [True] * 3 + [False] * 45
-        assert cluster.primary().call("PUBLISH", "trips", "fares") == 3
-        assert [client.read()[-1] for client in trips] == ["fares"] * 3
+        crowd, answers = zip(*(subscribe("crowd") for _ in range(60)), strict=True)
+        assert answers == (["subscribe", "crowd", 1],) * 60 and subscribe("deaf")[1].code == "NOPERM"
+        trips, answers = zip(*(subscribe("trips") for _ in range(4)), strict=True)
+        assert answers == (["subscribe", "trips", 1],) * 4
+        assert not any(is_stopped(client, "PING") for client in crowd)
+        assert cluster.primary().call("PUBLISH", "trips", "fares") == 4
+        assert [client.read()[-1] for client in trips] == ["fares"] * 4
 
 
 def test_clients_that_close_at_once_are_bounded_and_keep_no_live_one_out(make_cluster):

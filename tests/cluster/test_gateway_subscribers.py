@@ -1,4 +1,4 @@
-"""A gateway hears a channel at two nodes, and must make one stream of them with no gap and no repeat."""
+"""A gateway listens once for all the subscribers of a login, and gives each a stream with no gap and no repeat."""
 
 import contextlib
 import time
@@ -7,34 +7,75 @@ import pytest
 from harness import Error, key_slot, wait_until
 
 
-def home_of(cluster, command):
-    (home,) = (n for n in range(3) if "cmdstat_" + command.lower() in cluster.primary(n).info())
-    return home
+def links_at(node):
+    return len(node.call("CLIENT", "LIST", "TYPE", "pubsub").splitlines())
 
 
-def channel_with_hub_at(shard):
-    return next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 3 * shard)
+def test_links_do_not_grow_with_subscribers(make_cluster):
+    cluster = make_cluster(replicas=1, notify_keyspace_events="E$", node_timeout="60s")
+    gateway, key = cluster.add_gateway(), cluster.key(1)
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(gateway.connect()) for _ in range(100)]
+        for n, client in enumerate(crowd):
+            client.send(("SUBSCRIBE", "news", n), ("SSUBSCRIBE", key), ("PSUBSCRIBE", "__keyevent*"))
+        assert all([client.read()[2] for _ in range(4)] == [1, 2, 1, 3] for client in crowd)
+        assert sum(map(links_at, cluster.nodes)) <= len(cluster.nodes) + 2
+        assert gateway.call("PUBSUB", "SHARDNUMSUB", key) == [key, len(crowd)]
+        for command, reply, text in (
+            (("PUBLISH", "news", "classic"), len(crowd), "classic"),
+            (("SPUBLISH", key, "sharded"), len(crowd), "sharded"),
+            (("SET", key, 1), "OK", key),
+        ):
+            assert gateway.call(*command) == reply and {client.read()[-1] for client in crowd} == {text}
+        assert crowd.pop().call("SUNSUBSCRIBE")[2] == 0 and gateway.call("SPUBLISH", key, 1) == len(crowd)
+    wait_until(lambda: not any(map(links_at, cluster.nodes)), "the links to end with their subscribers")
+
+
+def test_a_failure_closes_only_the_subscribers_that_it_concerns(make_cluster):
+    cluster = make_cluster(notify_keyspace_events="K$")
+    gateway, lost, kept = cluster.add_gateway(), cluster.key(1), cluster.key(2)
+    with contextlib.ExitStack() as stack:
+        classic, *clients = (stack.enter_context(gateway.connect()) for _ in range(5))
+        assert classic.call("SUBSCRIBE", "news")
+        for key, sharded, of_events in (lost, *clients[:2]), (kept, *clients[2:]):
+            assert sharded.call("SSUBSCRIBE", key) and of_events.call("SUBSCRIBE", f"__keyspace@0__:{key}")
+        cluster.primary(1).kill()
+        for client in clients[:2]:
+            with pytest.raises(ConnectionError):
+                client.read()
+        assert [gateway.call(verb, kept, "text") for verb in ("SPUBLISH", "SET")] == [1, "OK"]
+        assert gateway.call("PUBLISH", "news", "text") == 1
+        assert [client.read()[-1] for client in (classic, *clients[2:])] == ["text", "text", "set"]
+
+
+def test_a_lost_right_closes_only_the_subscribers_that_need_it(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.primary(), cluster.add_gateway()
+    assert node.call("ACL", "SETUSER", "shop", "on", ">secret", "+subscribe", "&fares", "&trips") == "OK"
+    with gateway.connect() as fares, gateway.connect() as trips, gateway.connect() as late:
+        assert all(client.call("AUTH", "shop", "secret") == "OK" for client in (fares, trips, late))
+        assert fares.call("SUBSCRIBE", "fares")[2] == trips.call("SUBSCRIBE", "trips")[2] == 1
+        assert node.call("ACL", "SETUSER", "shop", "resetchannels", "&trips") == "OK"
+        assert late.call("SUBSCRIBE", "trips", "fares").code == "NOPERM"
+        for channel in "fares", "trips":
+            gateway.call("PUBLISH", channel, "text")
+        assert trips.read() == ["message", "trips", "text"]
+        with pytest.raises(ConnectionError):
+            fares.read()
 
 
 @pytest.mark.parametrize("command", ["SUBSCRIBE", "PSUBSCRIBE"])
 def test_a_subscriber_misses_nothing_while_its_node_is_frozen(make_cluster, command):
     cluster = make_cluster()
+    (frozen, *heirs), publisher, sent = cluster.copies(0), cluster.primary(1), []
     with cluster.add_gateway().connect() as client:
-        client.call(command, "ready")
-        home = home_of(cluster, command)
-        frozen, publisher = cluster.primary(home), cluster.primary((home + 1) % 3)
-        channel = channel_with_hub_at((home + 1) % 3)
-        client.call(command, channel)
-        spares = [node for node in cluster.copies(home) if node is not frozen]
-        wait_until(lambda: any(node.call("PUBLISH", channel, "first") for node in spares), "a spare feed")
-        assert client.read()[-1] == "first"
+        client.call(command, "news")
         frozen.pause()
-        sent = []
 
         def publish():
             sent.append(str(len(sent)))
-            publisher.call("PUBLISH", channel, sent[-1])
-            return any(node.call("ROLE")[0] == "master" for node in spares)
+            publisher.call("PUBLISH", "news", sent[-1])
+            return any(node.call("ROLE")[0] == "master" for node in heirs)
 
         wait_until(publish, "the take-over")
         for _ in range(50):
@@ -42,38 +83,21 @@ def test_a_subscriber_misses_nothing_while_its_node_is_frozen(make_cluster, comm
         assert [client.read()[-1] for _ in sent] == sent
 
 
-def test_a_feed_that_joins_late_does_not_overtake_one_that_lags(make_cluster):
+@pytest.mark.parametrize("shard", [0, 1])
+def test_a_new_subscriber_keeps_the_order_while_a_replica_and_then_its_primary_lag(make_cluster, shard):
     cluster = make_cluster(node_timeout="60s")
-    gateway = cluster.add_gateway()
-    channel, primary, publisher = cluster.key(1), cluster.primary(1), cluster.primary(2)
-    with gateway.connect() as scout:
-        scout.call("SUBSCRIBE", channel)
-        spare = wait_until(
-            lambda: [n for n in cluster.replicas(1) if n.call("PUBSUB", "NUMSUB", channel)[1]]
-        )[0]
-
-    def lag_for_under_a_second():
-        with gateway.connect() as client:
-            spare.pause()
-            client.call("SUBSCRIBE", channel)
-            primary.pause()
-            publisher.call("PUBLISH", channel, "only at the primary")
-            began = time.monotonic()
-            spare.resume()
-            wait_until(lambda: spare.call("PUBSUB", "NUMSUB", channel)[1], "the second feed")
-            with spare.connect() as witness:
-                witness.call("SUBSCRIBE", channel)
-                publisher.call("PUBLISH", channel, "at both")
-                while witness.read()[-1] != "at both":
-                    pass
-            primary.resume()
-            first = client.read()[-1]
-            if time.monotonic() - began > 1:
-                return False
-            assert first == "only at the primary" and client.read()[-1] == "at both"
-            return True
-
-    assert any(lag_for_under_a_second() for _ in range(10))
+    channel, (primary, replica, _) = cluster.key(shard), cluster.copies(shard)
+    with cluster.add_gateway().connect() as client, cluster.primary(2).connect() as publisher:
+        assert client.call("SUBSCRIBE", "ready")
+        replica.pause()
+        assert client.call("SUBSCRIBE", channel)[2] == 2
+        primary.pause()
+        publisher.send(("PUBLISH", channel, "first"))
+        replica.resume()
+        publisher.send(("PUBLISH", channel, "second"))
+        time.sleep(0.2)
+        primary.resume()
+        assert [client.read()[-1] for _ in range(2)] == ["first", "second"]
 
 
 def test_a_node_claims_no_message_from_before_a_subscription(make_cluster):
@@ -173,42 +197,27 @@ def test_a_client_whose_subscription_no_node_confirms_is_closed(make_cluster):
             client.call("SSUBSCRIBE", channel)
 
 
-@pytest.mark.parametrize("lookout", ["stays", "leaves", "leaves amid the change"])
-def test_wide_patterns_need_no_other_primaries_until_one_has_notifications(make_cluster, lookout):
+@pytest.mark.parametrize("link", ["stays", "breaks amid the change"])
+def test_wide_patterns_outlast_a_link_until_a_node_has_notifications(make_cluster, link):
     cluster = make_cluster(node_timeout="60s")
-    gateway = cluster.add_gateway()
-
-    def links(node):
-        return len(node.call("CLIENT", "LIST", "TYPE", "pubsub").splitlines())
-
+    gateway, node, key = cluster.add_gateway(), cluster.primary(1), cluster.key(1)
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(gateway.connect()) for _ in range(5)]
-        for client in clients:
-            assert client.call("PSUBSCRIBE", "*:set")[2] == 1
-        far = (home_of(cluster, "PSUBSCRIBE") + 1) % 3
-        node = cluster.primary(far)
-        wait_until(lambda: links(node) == 1, "all subscribers but one to leave the node")
-        if lookout == "leaves":
-            first = node.call("CLIENT", "LIST", "TYPE", "pubsub").split()[0]
-            clients.pop(0).close()
-            wait_until(lambda: first not in node.call("CLIENT", "LIST").split() and links(node), "an heir")
+        assert all(client.call("PSUBSCRIBE", "*:set")[2] == 1 for client in clients)
+        assert clients.pop(0).call("PUNSUBSCRIBE")[2] == 0
         assert node.call("CLIENT", "KILL", "TYPE", "pubsub") == 1
-        wait_until(lambda: links(node) == 1, "the link to come back")
+        wait_until(lambda: links_at(node) == 1, "the link to come back")
         assert gateway.call("PUBLISH", "news:set", "classic") == len(clients)
         assert {client.read()[-1] for client in clients} == {"classic"}
 
         gateway.pause()
-        if lookout == "leaves amid the change":
+        if link != "stays":
             assert node.call("CLIENT", "KILL", "TYPE", "pubsub") == 1
-            clients.pop(0).close()
-        assert node.call("CONFIG", "SET", "notify-keyspace-events", "E$") == "OK"
-        assert node.call("SET", cluster.key(far), 1) == "OK"
+        assert node.call("CONFIG", "SET", "notify-keyspace-events", "E$") == node.call("SET", key, 1) == "OK"
         gateway.resume()
-        if lookout == "stays":
-            assert clients.pop(0).read()[-1] == cluster.key(far)
         for client in clients:
-            with contextlib.suppress(ConnectionError):  # Each hears the event or is closed.
-                assert client.read()[-1] == cluster.key(far)
+            with contextlib.nullcontext() if link == "stays" else pytest.raises(ConnectionError):
+                assert client.read()[-1] == key
 
 
 @pytest.mark.parametrize("prefix", ["", "P"])

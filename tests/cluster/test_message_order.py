@@ -31,6 +31,11 @@ def is_readable(client):
     return bool(select.select([client.socket], [], [], 0.05)[0])
 
 
+def feed_ports(node):
+    """Of the links on which gateways listen."""
+    return re.findall(r" addr=\S+:(\d+)", node.call("CLIENT", "LIST", "TYPE", "pubsub"))
+
+
 def texts(subscriber, count):
     return [subscriber.read()[-1] for _ in range(count)]
 
@@ -61,16 +66,32 @@ def test_messages_from_several_shards_keep_their_order_while_their_hub_fails(clu
         assert whole > 0
 
 
-@pytest.mark.parametrize("where", ["primary", "replica"])
-def test_one_connections_messages_keep_their_order_across_channels(cluster, where):
+@pytest.mark.parametrize("way", ["primary", "replica", "gateway"])
+def test_one_connections_messages_keep_their_order_across_channels(cluster, way):
     channels, count = ["created", "paid", "shipped", "closed"], 2000
-    server = cluster.primary(2) if where == "primary" else cluster.replicas(2)[0]
-    with cluster.primary(1).connect() as publisher, server.connect() as subscriber:
+    if way == "gateway":
+        origin = server = cluster.add_gateway()
+    else:
+        origin, server = (
+            cluster.primary(1),
+            cluster.primary(2) if way == "primary" else cluster.replicas(2)[0],
+        )
+    with origin.connect() as publisher, server.connect() as subscriber:
         subscriber.send(("SUBSCRIBE", *channels[:3]), ("PSUBSCRIBE", "clo*"))
         assert texts(subscriber, 4) == [1, 2, 3, 4]
         for first in range(0, count, 20):
             publisher.pipeline([("PUBLISH", channels[n % 4], n) for n in range(first, first + 20)])
         assert texts(subscriber, count) == [str(n) for n in range(count)]
+
+
+def test_a_gateways_client_keeps_its_order_across_channels_and_shards(cluster):
+    gateway, keys = cluster.add_gateway(), [cluster.key(shard) for shard in range(3)]
+    with gateway.connect() as client, gateway.connect() as subscriber:
+        assert subscriber.call("PSUBSCRIBE", "news*")
+        for n in range(0, 600, 2):
+            publish_in_batch(client, keys[n % 3], f"news{n}", n)
+            assert client.call("PUBLISH", f"news{n + 1}", n + 1) == 1
+        assert texts(subscriber, 600) == [str(n) for n in range(600)]
 
 
 def publish_with(client, key, channel, text):
@@ -243,18 +264,10 @@ def test_publish_through_a_gateway_counts_the_subscribers_at_every_primary(clust
                 subscriber.close()
 
 
-def test_publish_does_not_wait_long_for_a_silent_hubs_count(make_cluster):
-    cluster = make_cluster(replicas=0, node_timeout="60s")
-    tags = (f"{{{n}}}" for n in range(999))
-    channel = next(tag for tag in tags if key_slot(tag) % 8 == 0 and cluster.shard_of(tag) == 1)
-    with cluster.add_gateway(hold_time=60).connect(20) as client:
-        assert client.call("PUBLISH", channel, 0) == 0
-        cluster.primary(0).pause()
-        assert [client.call("PUBLISH", channel, n) for n in range(3)] == [0] * 3
-
-
 @pytest.mark.parametrize("subscribe", [("SUBSCRIBE", "a"), ("SSUBSCRIBE", "a")])
-def test_a_subscriber_is_closed_although_its_gateways_next_dials_fail(network, make_cluster, subscribe):
+def test_a_subscriber_resumes_or_is_closed_although_its_gateways_next_dials_fail(
+    network, make_cluster, subscribe
+):
     cluster = make_cluster(shards=1)
     gateway, copies = cluster.add_gateway(), cluster.copies()
     with contextlib.ExitStack() as stack:
@@ -263,6 +276,7 @@ def test_a_subscriber_is_closed_although_its_gateways_next_dials_fail(network, m
         gateway.pause()
         add_rules("output", *(f"tcp dport {node.port} tcp flags syn counter reject" for node in copies))
         assert sum(admin.call("CLIENT", "KILL", "TYPE", "pubsub") for admin in admins) >= 1
+        assert admins[0].call("PUBLISH", "a", "meanwhile") == 0
         gateway.resume()
 
         def failed_dials():
@@ -271,56 +285,27 @@ def test_a_subscriber_is_closed_although_its_gateways_next_dials_fail(network, m
 
         wait_until(lambda: failed_dials() > 3 or is_readable(subscriber), "dials to fail")
         heal()
-        with pytest.raises(ConnectionError):
-            subscriber.read()
+        with pytest.raises(ConnectionError) if subscribe[0] == "SSUBSCRIBE" else contextlib.nullcontext():
+            assert texts(subscriber, 1) == ["meanwhile"]
 
 
-def test_a_link_that_joined_after_a_gap_does_not_cover_it(network, make_cluster):
+@pytest.mark.parametrize("megabytes", [0, 12])
+def test_a_new_link_brings_what_the_last_one_lost_or_closes_its_subscriber(network, make_cluster, megabytes):
+    """It does so unless more has passed than the hub keeps."""
     cluster = make_cluster(shards=1, replicas=1, spares=1)
-    gateway, (primary, replica) = cluster.add_gateway(), cluster.copies()
-
-    def feeds(node):
-        return re.findall(r" addr=\S+:(\d+)", node.call("CLIENT", "LIST", "TYPE", "pubsub"))
-
+    gateway, hub = cluster.add_gateway(), cluster.primary()
     with gateway.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", "a")
-        (lagging,) = wait_until(lambda: feeds(replica), "the second link")
-        time.sleep(1.2)  # From then on it may lead.
-        assert primary.call("PUBLISH", "a", 0) == 1 and texts(subscriber, 1) == ["0"]
-        drop_packets(f"tcp sport {replica.port} tcp dport {lagging}")
+        assert hub.call("PUBLISH", "a", 0) == 1 and texts(subscriber, 1) == ["0"]
+        drop_packets(f"tcp sport {hub.port} tcp dport {feed_ports(hub)[0]} tcp flags psh")
         gateway.pause()
-        assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and primary.call("PUBLISH", "a", 1) == 0
+        assert hub.call("PUBLISH", "a", 1) == hub.call("CLIENT", "KILL", "TYPE", "pubsub") == 1
+        for text in [2, *["x" * 1_000_000] * megabytes]:
+            assert hub.call("PUBLISH", "a" if text == 2 else "other", text) == 0
         gateway.resume()
-        wait_until(lambda: feeds(primary) or not feeds(replica), "a new link")
-        primary.call("PUBLISH", "a", 2)
-        with contextlib.suppress(ConnectionError):  # At once, if the second link had only just begun.
-            assert texts(subscriber, 1) == ["2"]
-        heal()
-        with pytest.raises(ConnectionError):
-            subscriber.read()
-
-
-def test_a_new_link_does_not_pass_an_older_one_whose_node_lags(network, make_cluster):
-    cluster = make_cluster(shards=1, replicas=1, spares=1, node_timeout="60s")
-    gateway, (primary, replica) = cluster.add_gateway(), cluster.copies()
-    with gateway.connect() as subscriber:
-        before = dialled_ports(replica)
-        assert subscriber.call("SUBSCRIBE", "a")
-        wait_until(lambda: replica.call("PUBSUB", "NUMSUB", "a")[1] == 1, "the second link")
-        to_hub = wait_until(lambda: dialled_ports(replica) - before, "its node's link to the hub")
-        time.sleep(1.2)  # From then on it may lead.
-        drop_packets(*(f"tcp sport {primary.port + 10000} tcp dport {port}" for port in to_hub))
-        gateway.pause()
-        assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and primary.call("PUBLISH", "a", 1) == 0
-        gateway.resume()
-        with contextlib.suppress(ConnectionError):  # It is closed, or else it has the first message first.
-            while not is_readable(subscriber):
-                primary.call("PUBLISH", "a", 2)
-            heal()
-            if texts(subscriber, 1) != ["1"]:
-                while texts(subscriber, 1) == ["2"]:
-                    pass
-                pytest.fail("the first message came late")
+        hub.call("PUBLISH", "a", 3)
+        with pytest.raises(ConnectionError) if megabytes else contextlib.nullcontext():
+            assert texts(subscriber, 1) == ["1"] and texts(subscriber, 2) == ["2", "3"]
 
 
 @pytest.mark.slow
@@ -352,7 +337,7 @@ def test_a_hub_that_stays_silent_delays_a_publisher_only_once(make_cluster):
         for key in keys * 5:
             assert client.pipeline([("MULTI",), ("SET", key, 1), ("PUBLISH", CHANNEL, 1), ("EXEC",)])[-1] == [
                 "OK",
-                0,
+                -1,
             ]
         assert time.monotonic() - began < 20
 
@@ -428,13 +413,11 @@ def test_a_backlog_from_another_node_comes_or_closes_its_subscriber(network, mak
 def test_a_message_waits_for_a_subscriber_whose_open_link_is_stalled(network, make_cluster):
     cluster = make_cluster(shards=1, replicas=1, spares=1)
     gateway, (old, heir) = cluster.add_gateway(), cluster.copies()
-    with gateway.connect() as subscriber, gateway.connect() as client:
+    with gateway.connect() as subscriber, gateway.connect() as client, heir.connect() as admin:
         assert subscriber.call("SUBSCRIBE", "other") and subscriber.call("SSUBSCRIBE", "a")
-        (port,) = wait_until(
-            lambda: re.findall(r" addr=\S+:(\d+)", heir.call("CLIENT", "LIST", "TYPE", "pubsub")), "a link"
-        )
-        drop_packets(f"tcp sport {port} tcp dport {heir.port}")
-        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        ports = ", ".join(re.findall(r" addr=\S+:(\d+)", admin.call("CLIENT", "LIST")))
+        drop_packets(f"tcp sport != {{ {ports} }} tcp dport {heir.port} tcp flags psh")
+        assert admin.call("CLUSTER", "FAILOVER") == "OK"
         wait_until(lambda: old.call("ROLE")[0] == "slave", "the hand-over")
         client.send(("SPUBLISH", "a", "first"))
         time.sleep(0.3)

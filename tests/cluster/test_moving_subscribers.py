@@ -7,10 +7,10 @@ import subprocess
 import time
 
 import pytest
-from harness import key_slot, wait_until
+from harness import wait_until
 from harness.network import add_rules, drop_packets, private_network
 from test_links import dialled_ports
-from test_message_order import heal, is_readable, texts
+from test_message_order import feed_ports, heal, texts
 
 KINDS = ["", "S"]
 
@@ -49,15 +49,10 @@ def test_a_gateway_that_is_paused_through_a_hand_over_misses_nothing(make_cluste
 
 
 def test_a_channel_with_a_hash_tag_misses_nothing_while_its_primary_fails(cluster):
-    channel = next(
-        tag for n in range(999) if key_slot(tag := f"{{{n}}}") % 8 == 0 and cluster.shard_of(tag) == 1
-    )
+    channel = cluster.key(1)
     gateway, old, publisher = cluster.add_gateway(), cluster.primary(1), cluster.primary(2)
     with gateway.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", channel)
-        wait_until(
-            lambda: any(n.call("PUBSUB", "NUMSUB", channel)[1] for n in cluster.replicas(1)), "a spare"
-        )
         assert publisher.call("PUBLISH", channel, 0) == 0 and texts(subscriber, 1) == ["0"]
         old.pause()
         publisher.call("PUBLISH", channel, 1)
@@ -83,23 +78,25 @@ def test_a_shard_subscriber_is_closed_if_the_new_primary_lacks_its_messages(make
 
 
 @pytest.mark.parametrize("subscribe", [("SUBSCRIBE", "a"), ("PSUBSCRIBE", "a*")])
-def test_a_subscriber_is_closed_if_both_of_its_nodes_fail_unseen(make_cluster, subscribe):
+def test_a_subscriber_hears_or_is_closed_if_two_hubs_fail_unseen(make_cluster, subscribe):
     cluster = make_cluster(shards=1, replicas=2, spares=4)
-    gateway, copies = cluster.add_gateway(), cluster.copies()
+    gateway = cluster.add_gateway()
     with gateway.connect() as subscriber:
         assert subscriber.call(*subscribe)
-        wait_until(
-            lambda: sum(bool(n.call("CLIENT", "LIST", "TYPE", "pubsub")) for n in copies) == 2, "a spare"
-        )
         gateway.pause()
-        for node in [node for node in copies if node.call("CLIENT", "LIST", "TYPE", "pubsub")]:
-            node.kill()
-            node.start()
+        paused_at = time.monotonic()
+        for text in "first", "second":
+            (hub := cluster.primary()).kill()
+            hub.start()
             cluster.wait_healthy()
-        cluster.primary().call("PUBLISH", "a", "missed")
+            cluster.primary().call("PUBLISH", "a", text)
         gateway.resume()
-        with pytest.raises(ConnectionError):
-            subscriber.read()
+        with (
+            contextlib.suppress(ConnectionError)
+            if time.monotonic() > paused_at + 8
+            else contextlib.nullcontext()
+        ):
+            assert texts(subscriber, 2) == ["first", "second"]
 
 
 def test_a_subscriber_to_events_is_closed_if_it_reaches_a_primary_after_its_take_over(make_cluster):
@@ -136,28 +133,33 @@ def test_subscribers_that_cannot_leave_a_silent_node_hear_or_are_closed(network,
                 assert texts(subscriber, 1) == ["moved"]
 
 
-def test_a_subscriber_is_closed_if_the_node_that_covered_a_gap_fails_behind_its_hub(network, make_cluster):
-    cluster = make_cluster(shards=2, node_timeout="60s")
-    gateway = cluster.add_gateway()
-
-    def listeners(channel):
-        return [node for node in cluster.nodes if node.call("PUBSUB", "NUMSUB", channel)[1]]
-
+def test_a_subscriber_misses_nothing_if_its_link_breaks_and_the_hub_then_fails(network, make_cluster):
+    cluster = make_cluster(shards=2)
+    gateway, hub, publisher = cluster.add_gateway(), cluster.primary(0), cluster.primary(1)
     with gateway.connect() as subscriber:
-        assert subscriber.call("SUBSCRIBE", "scout")
-        home = int(cluster.primary(1) in listeners("scout"))
-        primary, hub = cluster.primary(home), cluster.primary(1 - home)
-        channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 4 * (1 - home))
-        assert subscriber.call("SUBSCRIBE", channel) and subscriber.call("UNSUBSCRIBE", "scout")
-        (spare,) = wait_until(lambda: set(listeners(channel)) - {primary}, "a spare")
-        time.sleep(1.2)  # From then on it may lead.
-        drop_packets(*(f"tcp sport {hub.port + 10000} tcp dport {port}" for port in dialled_ports(spare)))
+        assert subscriber.call("SUBSCRIBE", "news")
         gateway.pause()
-        assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and hub.call("PUBLISH", channel, 1) == 0
+        assert hub.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and publisher.call("PUBLISH", "news", 1) == 0
+        drop_packets(f"tcp dport {hub.port} tcp flags syn")
         gateway.resume()
-        wait_until(lambda: primary in listeners(channel) or is_readable(subscriber), "a new link")
-        time.sleep(0.3)  # The spare has answered any question by then.
-        spare.kill()
+        hub.kill()
+        assert publisher.call("PUBLISH", "news", 2) == 0 and texts(subscriber, 2) == ["1", "2"]
+
+
+def test_a_subscriber_to_events_is_closed_if_a_primary_in_between_was_unheard(network, make_cluster):
+    cluster = make_cluster(shards=1, notify_keyspace_events="K$", node_timeout="60s")
+    gateway, (old, between, last) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("PSUBSCRIBE", "__key*")
+        (port,) = wait_until(lambda: feed_ports(between), "its link")
+        wait_until(lambda: feed_ports(last), "the other link")
+        drop_packets(f"tcp sport {between.port} tcp dport {port} tcp flags psh")
+        gateway.pause()
+        hand_over(old, between)
+        assert between.call("SET", "a", 1) == "OK"
+        hand_over(between, last)
+        between.kill()
+        gateway.resume()
         with pytest.raises(ConnectionError):
             subscriber.read()
 
@@ -186,8 +188,7 @@ def test_a_subscriber_is_closed_if_a_primary_stops_with_its_messages_unsent(netw
     gateway, old = cluster.add_gateway(), cluster.primary()
     with gateway.connect() as subscriber:
         assert subscriber.call(*subscribe)
-        (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
-        drop_packets(f"tcp sport {old.port} tcp dport {port}")
+        drop_packets(*(f"tcp sport {old.port} tcp dport {port}" for port in feed_ports(old)))
         publish(old, "S", "unsent")
         assert old.call("SET", "a", 1) == "OK"
         old.terminate()

@@ -182,7 +182,6 @@ bool Call::admits(const Login& login) const {
 
 void Call::log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const {
   parts.forwarder.assign(client, login, protocol);
-  if (client.subscriber && login != client.login) client.subscriber->log_in(login);
   client.login = std::move(login);
   client.protocol = protocol;
   reply.set_protocol(protocol);

@@ -68,7 +68,8 @@ struct Call {
   }
   // Each returns false, having put the call off, if it must wait.
   bool await_quiet();
-  bool await_map(bool good_enough);       // It waits for the hold time at most.
+  bool await_map(bool good_enough);  // It waits for the hold time at most.
+  bool await_level() { return parts.dialler.level != 0 || await_map(false); }  // The first map brings it.
   bool await_records(std::size_t count);  // For a call that may have that many parts.
   bool await_verdict(std::string_view user, std::string_view password);
   bool await_rights(const commands::Command& needed);

@@ -73,11 +73,20 @@ bool Client::consents_to_shedding(ShardIndex shard, std::size_t requests, Instan
   return clients.turns().consents_to_shedding(*this, shard, requests, now);
 }
 
+// One message is copied for all of its subscribers within a turn, so the next turn would be too late to shed.
+bool Client::has_room_for_message(std::size_t bytes) {
+  clients.count(*this);
+  const std::size_t limit = std::min(clients.parts().dialler.options.memory, clients.room().allowance()) / 2;
+  return clients.memory() + bytes <= limit ||
+         counted_bytes + bytes <= limit / std::max<std::size_t>(clients.open(), 1);
+}
+
 void Client::on_message(std::int64_t count, std::string_view elements) {
   if (socket == nullptr || closing || doomed) return;
   if ((subscriber || broadcast) &&
       socket->unsent_bytes() + replies.bytes() > clients.parts().dialler.options.subscriber_backlog)
     return clients.shed(*this);
+  if (subscriber && !has_room_for_message(elements.size())) return clients.shed(*this);
   std::string header;
   resp::append_header(header, protocol == resp::Protocol::kResp3 ? '>' : '*', count);
   // A push need not wait for the end of a blocking command.
@@ -117,7 +126,7 @@ void Client::on_subscribed(std::string_view error) {
   if (error.empty()) return replies.fill(done->ticket, done->confirmations);
   resp::Buffer reply;
   resp::Writer(reply).error(error);
-  for (const std::string& channel : done->added) subscriber->remove(done->kind, channel);
+  for (const std::string& channel : done->added) subscriber->remove({done->kind, channel});
   replies.fill(done->ticket, reply.view());
 }
 

@@ -118,7 +118,12 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     Ticket ticket = 0;
     bool in_doubt = false;
   };
-  // A SUBSCRIBE that the nodes have yet to confirm.
+  // What the hub has said for the PUBLISH under ONCE at this position.
+  struct Counted {
+    std::uint64_t position;
+    std::string counts;  // Encoded.
+  };
+  // A change of subscriptions that the nodes have yet to confirm.
   struct Subscribing {
     Ticket ticket;
     ChannelKind kind;
@@ -133,7 +138,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool quiet() const { return requests() == 0 && !subscribing; }
   // What it has begun needs further requests, or a further run of one that was put off.
   bool is_amid_commands() const {
-    return transaction || watches || candidate || fan_out || confirming || stream_ids || awaited_broadcast;
+    return transaction || watches || candidate || fan_out || confirming || stream_ids || awaited_broadcast ||
+           counted;
   }
   bool needs_looks() const { return (wait != Wait::kNone && wait != Wait::kTurn) || closing; }
   bool is_being_shed() const { return claim && claim->sheds(position); }
@@ -169,6 +175,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool consents_to_shedding(ShardIndex shard, std::size_t requests, Instant now) override;
   std::string sender() const override;
   void on_message(std::int64_t count, std::string_view elements) override;
+  bool has_room_for_message(std::size_t bytes) override;
   void on_subscribed(std::string_view error) override;
   void on_subscription_broken() override;
 
@@ -221,6 +228,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<Transaction> transaction;
   RightsCheck rights_check;
   std::unique_ptr<Watches> watches;
+  std::unique_ptr<Counted> counted;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;
   std::unique_ptr<commands::Tracking> tracking;

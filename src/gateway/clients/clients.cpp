@@ -14,9 +14,6 @@ constexpr std::size_t kMaxUnsent = 1 << 20;
 constexpr std::size_t kMaxBytesInFlight =
     16 << 20;  // Of requests, and of the replies that they are likely to get.
 constexpr Duration kTimeToLogIn = 60s;
-constexpr Duration kCheckSubscribersEvery = 20ms;
-// For the last of a crowd, once it has dialled.
-constexpr Duration kTimeToSubscribe = 50ms;
 
 // A request that is still arriving and a transaction are each copied twice before they are freed.
 std::size_t copies_to_come(const Client& client, std::size_t unfinished) {
@@ -141,7 +138,7 @@ Instant Clients::turn(Instant now) {
   if (memory_ > options_.memory) shed_largest();
   if (room_.is_overdrawn(memory_)) shed_for_budget();
   if (now >= next_stranger_check_) close_strangers(now);
-  const Instant due = std::min({next_stranger_check_, end_long_trials(now), tend_subscribers(now)});
+  const Instant due = std::min({next_stranger_check_, end_long_trials(now), listening_.turn(now)});
   more_to_do_ = false;
   looking_.swap(listed_);
   for (Client* const client : looking_) {
@@ -266,43 +263,6 @@ void Clients::close_strangers(Instant now) {
         now > client->active_at + options_.hold_time)
       close(*client);
   }
-}
-
-Instant Clients::tend_subscribers(Instant now) {
-  const bool map_changed = std::exchange(followed_version_, parts_.map.version()) != parts_.map.version();
-  if (map_changed || now >= next_subscriber_check_) {
-    next_subscriber_check_ = now + kCheckSubscribersEvery;
-    for (auto& [node, ids] : awaiting_room_) ids.clear();
-    std::erase_if(subscribers_, [&](std::uint64_t id) {
-      Subscriber* const subscriber = subscriber_of(id);
-      if (subscriber == nullptr) return true;
-      subscriber->end_silent_feeds(now);
-      subscriber->share_lookout();
-      if (map_changed || now >= subscriber->due()) subscriber->place_all(now);
-      for (const Address& node : subscriber->awaits_room_at()) awaiting_room_[node].push_back(id);
-      return false;
-    });
-  }
-  let_subscribers_dial(now);
-  return subscribers_.empty() ? kNever : next_subscriber_check_;
-}
-
-// The next one dials as soon as a greeting has ended.
-void Clients::let_subscribers_dial(Instant now) {
-  auto& moving = parts_.dialler.subscribers_move_until;
-  std::erase_if(moving, [&](const auto& each) { return now >= each.second; });
-  for (auto& [node, ids] : awaiting_room_) {
-    for (; !ids.empty() && !parts_.dialler.is_crowded(node); ids.pop_back()) {
-      if (Subscriber* const subscriber = subscriber_of(ids.back())) subscriber->place_all(now);
-    }
-    moving[node] = ids.empty() ? now + kTimeToSubscribe : kNever;
-  }
-  std::erase_if(awaiting_room_, [](const auto& each) { return each.second.empty(); });
-}
-
-Subscriber* Clients::subscriber_of(std::uint64_t id) const {
-  const auto found = clients_.find(id);
-  return found == clients_.end() ? nullptr : found->second->subscriber.get();
 }
 
 }  // namespace quorate::gateway

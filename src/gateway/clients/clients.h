@@ -26,7 +26,7 @@ class Clients {
   // Returns when it is next due.
   Instant turn(Instant now);
 
-  bool has_work() const { return more_to_do_; }
+  bool has_work() const { return more_to_do_ || listening_.has_work(); }
 
   // Closed ones stay until their requests have ended.
   const ById& all() const { return clients_; }
@@ -58,12 +58,10 @@ class Clients {
   // For one whose login was accepted. If it is on trial and cannot be admitted, it is closed after its next
   // reply.
   bool claim_share(Client& client, const Login& login);
-  Subscriber::Eviction claim_link(const Client& client);  // As Subscriber::Owner has it.
-  Lookout& lookout() { return lookout_; }
+  Listening& listening() { return listening_; }
   void shed(Client& client);
   void close(Client& client);
   void keep_after_hang_up(Client& client);
-  void note_subscriber(Client& client) { subscribers_.insert(client.id); }
 
   // For a Handover.
   std::uint64_t last_id() const { return last_id_; }
@@ -96,24 +94,19 @@ class Clients {
   void shed_largest();
   void shed_for_budget();
   void close_strangers(Instant now);
-  Instant tend_subscribers(Instant now);
-  void let_subscribers_dial(Instant now);
-  Subscriber* subscriber_of(std::uint64_t id) const;
 
   Parts parts_;
   const Options& options_;
   Turns turns_{parts_};
   Caches caches_{parts_};
   std::vector<Rule> rules_;  // By command id.
-  Lookout lookout_;
+  Listening listening_{parts_.dialler, parts_.map, parts_.directory};
   ById clients_;
-  std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.
   std::uint64_t last_id_ = 0;
   std::size_t open_ = 0;
   std::vector<Client*> on_trial_;    // Oldest first.
   std::set<std::uint64_t> hung_up_;  // They are open only for the requests that they have left.
   ConnectionQuota quota_;
-  ConnectionQuota link_quota_;
   std::size_t memory_ = 0;
   memory::ClientRoom room_;
   KeyCensus census_;
@@ -122,9 +115,6 @@ class Clients {
   const std::shared_ptr<Login> anonymous_;
   bool more_to_do_ = false;
   bool draining_ = false;
-  std::set<std::uint64_t> subscribers_;
-  std::uint64_t followed_version_ = 0;
-  Instant next_subscriber_check_ = Instant::min();
   Instant next_stranger_check_ = Instant::min();
   resp::Request request_;
   resp::Buffer own_reply_;

@@ -1,5 +1,5 @@
 // What a command that publishes must wait for.
-#include "gateway/clients/audience.h"
+#include "gateway/clients/counts.h"
 #include "gateway/forwarding/errors.h"
 
 namespace quorate::gateway {
@@ -8,10 +8,7 @@ namespace {
 // The routes by which one channel may have been published at another shard.
 std::uint8_t rivals_of(Command::Route route) {
   using enum Command::Route;
-  return route == kByKeys   ? kByKeys | kByTag | kByHome
-         : route == kByHome ? kByKeys | kByHome
-         : route == kByTag  ? kByKeys
-                            : 0;
+  return route == kByKeys ? kByKeys | kByHub : route == kByHub ? kByKeys : 0;
 }
 
 // A reply does not show that its messages have arrived, so those of another shard could overtake them.
@@ -51,6 +48,7 @@ void await_hubs(Call& call, const std::set<ShardIndex>& shards) {
 // the order.
 bool Call::may_publish(Publishes publishes, Command::Route route) {
   if (publishes == Publishes::kNo) return true;
+  if (!await_level()) return false;
   if (client.subscriber && route != Command::kNoRoute && shard() != kNoShard) {
     auto& shards = client.subscriber->published_at;
     (shards ? *shards : shards.emplace()).insert(shard());
@@ -78,18 +76,16 @@ void spublish(Call& call) {
   if (call.may_publish(Publishes::kYes, Command::Route::kNoRoute)) forward(call);
 }
 
+// It runs at the hub's shard, which counts by its roster and stores that reply with the message (P9).
 void publish(Call& call) {
-  const std::string_view channel = call[1];
-  const Command::Route route = has_hash_tag(channel) ? Command::Route::kByTag : Command::Route::kByHome;
-  if (route == Command::Route::kByTag) call.slot = key_slot(channel);
-  if (!call.may_publish(Publishes::kYes, route)) return;
-  Command& message = call.request();
-  message.route = route;
-  Command* const count = ask_for_audience(call, channel);
-  if (count == nullptr) return call.send(message);
-  call.send_all(std::array{&message, count}, [](std::span<const std::string> parts, resp::Writer& reply) {
-    write_audience(parts[0], parts[1], reply);
-  });
+  call.slot = messaging::kHubSlot;
+  if (!call.may_publish(Publishes::kYes, Command::kByHub)) return;
+  std::vector requests{&call.request()};
+  requests.front()->route = Command::kByHub;
+  if (call.parts.dialler.level >= kFifthProtocolLevel) return call.send(*requests.front());
+  PublishCounts counts(call.args);
+  counts.ask(call, requests);
+  call.send_all(requests, std::bind_front(&PublishCounts::write, std::move(counts)));
 }
 
 }  // namespace quorate::gateway

@@ -1,5 +1,5 @@
 // Who may stay once the gateway has its most clients. A further one is on trial, which lasts long enough for
-// a health check, or for a login that claims its user's share. Subscribers' links are shared in the same way.
+// a health check, or for a login that claims its user's share.
 #include "gateway/clients/clients.h"
 
 namespace quorate::gateway {
@@ -87,24 +87,6 @@ bool Clients::claim_share(Client& client, const Login& login) {
   }
   admit(client);
   return true;
-}
-
-Subscriber::Eviction Clients::claim_link(const Client& client) {
-  const Dialler& dialler = parts_.dialler;
-  const auto use_of_link = [&](std::uint64_t link) -> std::optional<ConnectionQuota::Use> {
-    const auto holder = dialler.subscriber_links.find(link);
-    if (holder == dialler.subscriber_links.end() || subscriber_of(holder->second) == nullptr)
-      return std::nullopt;
-    return clients_.at(holder->second)->doomed ? std::nullopt : use_of(holder->second);
-  };
-  const std::optional<ConnectionQuota::Use> own = use_of(client.id);
-  if (!own) return {};
-  const auto link = link_quota_.yield_to(dialler.last_link + 1, own->holder, dialler.subscriber_links,
-                                         use_of_link, options_.max_subscriber_links, dialler.host.now());
-  if (!link) return {};
-  return [this, id = dialler.subscriber_links.at(*link)] {
-    if (subscriber_of(id) != nullptr) clients_.at(id)->on_subscription_broken();
-  };
 }
 
 }  // namespace quorate::gateway

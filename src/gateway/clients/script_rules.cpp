@@ -3,6 +3,7 @@
 
 #include "commands/keys/digest.h"
 #include "gateway/clients/call.h"
+#include "gateway/clients/counts.h"
 #include "resp/errors.h"
 
 namespace quorate::gateway {
@@ -61,12 +62,14 @@ void run_script(Call& call) {
   const ScriptCall script = find_script(call);
   if (call.put_off) return;
   const Publishes messages = publishes(call, script);
-  if (!call.may_publish(messages)) return;
+  if (messages == Publishes::kYes && !PublishCounts(call.args).await_for_once(call)) return;
+  if (!call.may_publish(messages)) return call.put_off ? void() : call.client.counted.reset();
   if (call.slot == kNoSlot) call.run_alone();
   Command& request = call.request();
   request.publishes = messages == Publishes::kYes;
   if (request.publishes) request.kind = Command::Kind::kWrite;
   if (messages != Publishes::kNo) request.route = Command::kByKeys;
+  PublishCounts::give(call, request);
   // If the gateway keeps no copy of a script, an EVALSHA must not overtake it.
   if (!script.by_hash && !script.given.empty() && !script.known) call.run_alone();
   if (!script.by_hash && script.known) request.scripts.emplace_back(script.known, call.client.id);

@@ -112,20 +112,15 @@ void randomkey(Call& call) {
   send_to_shards(call, pick, Cover::kSlots);
 }
 
-// Gateways subscribe at primaries, so this counts the subscribers of all of them.
 void count_subscribers(Call& call) {
-  send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
+  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
     if (write_first_error(parts, false, reply)) return;
     const std::vector<std::string_view> first = elements_of(parts.front());
     std::vector<std::int64_t> counts(first.size());
     for (const std::string& part : parts) {
       const std::vector<std::string_view> elements = elements_of(part);
-      for (std::size_t i = 1; i < std::min(elements.size(), counts.size()); i += 2) {
-        // Whoever listens for notifications does so at every primary.
-        const std::int64_t count = integer_of(elements[i]);
-        counts[i] = is_of_events(ChannelKind::kPlain, call[2 + i / 2]) ? std::max(counts[i], count)
-                                                                       : counts[i] + count;
-      }
+      for (std::size_t i = 1; i < std::min(elements.size(), counts.size()); i += 2)
+        counts[i] += integer_of(elements[i]);
     }
     reply.array(first.size());
     for (std::size_t i = 0; i < first.size(); ++i)
@@ -143,6 +138,15 @@ void count_patterns(Call& call) {
   });
 }
 
+// The hub's roster has the classic subscribers of the whole cluster.
+template <Handler kAtFourthLevel>
+void ask_hub(Call& call) {
+  if (!call.await_level()) return;
+  if (call.parts.dialler.level < kFifthProtocolLevel) return kAtFourthLevel(call);
+  call.slot = messaging::kHubSlot;
+  forward(call);
+}
+
 constexpr std::uint8_t kSplit = Rule::kSpansSlots | Rule::kQueueable;
 constexpr Rule kSpanningRules[] = {
     {"mget", mget, kSplit},
@@ -157,11 +161,11 @@ constexpr Rule kSpanningRules[] = {
     {"slowlog|len", sum_over_shards, Rule::kBarrier},
     {"flushall", flush, Rule::kBarrier},
     {"flushdb", flush, Rule::kBarrier},
-    {"pubsub|channels", union_over_shards, Rule::kBarrier},
+    {"pubsub|channels", ask_hub<union_over_shards>, Rule::kBarrier},
     {"pubsub|shardchannels", union_over_shards, Rule::kBarrier},
-    {"pubsub|numsub", count_subscribers, Rule::kBarrier},
+    {"pubsub|numsub", ask_hub<count_subscribers>, Rule::kBarrier},
     {"pubsub|shardnumsub", count_subscribers, Rule::kBarrier},
-    {"pubsub|numpat", count_patterns, Rule::kBarrier},
+    {"pubsub|numpat", ask_hub<count_patterns>, Rule::kBarrier},
 };
 
 }  // namespace

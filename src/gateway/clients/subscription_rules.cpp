@@ -16,6 +16,36 @@ void confirm(const Call& call, ChannelKind kind, std::optional<std::string_view>
                                             : count(ChannelKind::kPlain) + count(ChannelKind::kPattern));
 }
 
+// Other clients may hold the subscriptions already, so no feed would put this command to a node.
+// Returns false if the call is put off or has failed.
+bool await_permission(Call& call) {
+  if (!call.await_level()) return false;
+  if (call.parts.dialler.level < kFifthProtocolLevel) return true;
+  Client& client = call.client;
+  Subscriber::Permission& permission = client.subscriber->permission;
+  if (permission.position != client.position) permission = {client.position, call.now};
+  if (const std::string reply = std::exchange(permission.answer, {}); !reply.empty()) {
+    if (!reply.starts_with('-')) return true;
+    if (!resp::worth_retrying(reply)) return call.reply.raw(reply), false;
+    // Libraries subscribe again after a close, and not after an error.
+    call.now < permission.asked_at + call.parts.dialler.options.hold_time ? call.pause()
+                                                                          : client.on_subscription_broken();
+    return false;
+  }
+  std::vector<std::string_view> words{"GATEWAY", "MAY"};
+  words.insert(words.end(), call.args.begin(), call.args.end());
+  call.ask_first(std::array{&call.request(words)}, [&client](std::span<const std::string> answers) {
+    if (client.subscriber) client.subscriber->permission.answer = answers.front();
+  });
+  return false;
+}
+
+void await_feeds(Call& call, Client::Subscribing subscribing) {
+  subscribing.ticket = call.client.replies.reserve();
+  call.client.subscribing = std::make_unique<Client::Subscribing>(std::move(subscribing));
+  call.run_alone();
+}
+
 template <ChannelKind kKind>
 void subscribe(Call& call) {
   for (const std::string_view name : call.args.subspan(1)) {
@@ -23,54 +53,59 @@ void subscribe(Call& call) {
       return call.fail(commands::kCostlyGlob);
   }
   Client& client = call.client;
-  // A refused command leaves an empty subscriber, whose links know nothing of a later STALEREADS.
-  if (client.subscriber && client.subscriber->empty()) client.subscriber.reset();
-  if (!client.subscriber) {
-    Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); },
-                            client.clients.lookout(), client.stale_reads};
-    client.subscriber = std::make_unique<Subscriber>(call.parts.dialler, call.parts.map, call.parts.directory,
-                                                     client.login, client, std::move(owner));
-    client.clients.note_subscriber(client);
-  }
+  if (!client.subscriber)
+    client.subscriber =
+        std::make_unique<Subscriber>(client.clients.listening(), call.parts.dialler, client, client.id);
+  if (!await_permission(call)) return;
+  const Claim claim = client.subscriber->begin_joining();
   resp::Buffer confirmations;
   resp::Writer writer(confirmations, client.protocol);
   std::vector<std::string> added;
   for (const std::string_view name : call.args.subspan(1)) {
-    if (client.subscriber->add(kKind, name)) added.emplace_back(name);
+    if (client.subscriber->add({kKind, std::string(name)}, client.login, client.stale_reads, claim))
+      added.emplace_back(name);
     confirm(call, kKind, name, writer);
     client.clients.count(client);
     if (client.doomed) return;
   }
-  if (added.empty()) return call.reply.raw(confirmations.view());
-  client.subscribing = std::make_unique<Client::Subscribing>(Client::Subscribing{
-      client.replies.reserve(), kKind, std::move(added), std::string(confirmations.view())});
+  await_feeds(call, {0, kKind, std::move(added), std::string(confirmations.view())});
 }
 
 // A message and its publisher's reply come on different links.
 bool await_messages(Call& call, ChannelKind kind, const std::vector<std::string>& names) {
-  Client& client = call.client;
-  auto& shards = client.subscriber->published_at;
+  Subscriber& subscriber = *call.client.subscriber;
+  auto& shards = subscriber.published_at;
   if (kind != ChannelKind::kShard && !shards) return true;
   if (!call.await_quiet()) return false;
   if (kind != ChannelKind::kShard && !shards->empty())
     return await_hubs(call, std::exchange(*shards, {})), false;
-  if (client.subscriber->catch_up(kind, names, client.position)) return true;
-  client.subscribing = std::make_unique<Client::Subscribing>(Client::Subscribing{client.replies.reserve()});
+  if (std::exchange(subscriber.caught_up_for, call.client.position) == call.client.position) return true;
+  const Claim claim = subscriber.begin_leaving();
+  for (const std::string& name : names) subscriber.catch_up({kind, name}, claim);
+  await_feeds(call, {});
   return call.await_quiet();
 }
 
+// The reply waits until PUBLISH no longer counts the client.
 template <ChannelKind kKind>
 void unsubscribe(Call& call) {
-  std::unique_ptr<Subscriber>& subscriber = call.client.subscriber;
+  Subscriber* const subscriber = call.client.subscribed() ? call.client.subscriber.get() : nullptr;
   std::vector<std::string> names(call.args.begin() + 1, call.args.end());
-  if (names.empty() && subscriber) names = subscriber->names(kKind);
-  if (subscriber && !await_messages(call, kKind, names)) return;
-  if (names.empty()) confirm(call, kKind, std::nullopt, call.reply);
-  for (const std::string& name : names) {
-    if (subscriber) subscriber->remove(kKind, name);
-    confirm(call, kKind, name, call.reply);
+  if (names.empty() && subscriber != nullptr) names = subscriber->names(kKind);
+  if (names.empty()) return confirm(call, kKind, std::nullopt, call.reply);
+  if (subscriber == nullptr) {
+    for (const std::string& name : names) confirm(call, kKind, name, call.reply);
+    return;
   }
-  if (subscriber && subscriber->empty()) subscriber.reset();
+  if (!await_messages(call, kKind, names)) return;
+  const Claim claim = subscriber->begin_leaving();
+  resp::Buffer confirmations;
+  resp::Writer writer(confirmations, call.client.protocol);
+  for (const std::string& name : names) {
+    subscriber->remove({kKind, name}, claim);
+    confirm(call, kKind, name, writer);
+  }
+  await_feeds(call, {.confirmations = std::string(confirmations.view())});
 }
 
 constexpr std::uint8_t kSubscribes = Rule::kBarrier | Rule::kSpansSlots;

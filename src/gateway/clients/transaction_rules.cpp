@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "base/testing.h"
-#include "gateway/clients/audience.h"
+#include "gateway/clients/counts.h"
 #include "resp/errors.h"
 
 namespace quorate::gateway {
@@ -87,10 +87,9 @@ void watch(Call& call) {
   });
 }
 
-void send_transaction(Call& call, std::span<Command* const> requests, TransactionAudience audience) {
-  if (requests.size() == 1) return call.send(*requests.front());
-  call.send_all(requests, [audience = std::move(audience)](std::span<const std::string> parts,
-                                                           Joiner& reply) { audience.write(parts, reply); });
+void send_transaction(Call& call, std::span<Command* const> requests, PublishCounts counts) {
+  if (!counts.changes_reply()) return call.send(*requests.front());
+  call.send_all(requests, std::bind_front(&PublishCounts::write, std::move(counts)));
 }
 
 void exec(Call& call) {
@@ -100,9 +99,9 @@ void exec(Call& call) {
   const Slot slot = client.watches ? client.watches->slot : transaction.slot;
   if ((client.watches || slot == kNoSlot) && !call.await_quiet()) return;
   call.slot = slot;
-  TransactionAudience audience(transaction.publishes == Publishes::kYes ? transaction.commands
-                                                                        : std::string_view());
-  if (!call.await_records(audience.channels())) return;
+  PublishCounts counts(transaction.publishes == Publishes::kYes ? transaction.commands : std::string_view());
+  if (!call.await_records(counts.channels()) || (transaction.has_once && !counts.await_for_once(call)))
+    return;
   if (transaction.denial) {
     call.refuse({resp::Reason::kDiscarded, {*transaction.denial}});
   } else if (transaction.rejected) {
@@ -122,7 +121,7 @@ void exec(Call& call) {
     request.publishes = transaction.publishes == Publishes::kYes;
     if (transaction.publishes != Publishes::kNo) request.route = Command::kByKeys;
     std::vector requests{&request};
-    audience.ask(call, requests);
+    counts.ask(call, requests);
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
     request.scripts = std::move(transaction.given);
@@ -130,13 +129,14 @@ void exec(Call& call) {
       if (needed) request.expectation.push_back(sha);
     }
     if (!request.expectation.empty()) request.expectation.insert(request.expectation.begin(), "SCRIPTS");
+    PublishCounts::give(call, request);
     if (const std::unique_ptr<Client::Watches> watches = std::move(client.watches)) {
       request.preamble += watches->versions;
       request.preamble_commands += watches->version_count;
     }
     // A script with no key may touch any.
     if (slot == kNoSlot) call.run_alone();
-    send_transaction(call, requests, std::move(audience));
+    send_transaction(call, requests, std::move(counts));
   }
   end_transaction(call);
 }
@@ -180,6 +180,7 @@ void end_transaction(Call& call) {
   Client& client = call.client;
   client.transaction.reset();
   client.watches.reset();
+  client.counted.reset();
 }
 
 }  // namespace quorate::gateway

@@ -105,15 +105,12 @@ struct Dialler {
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
   std::map<Address, Instant> unreached_since;
-  std::set<Address> undialled;              // Some of those.
-  std::map<Address, Address> detours;       // The node that relays new links to each of these.
-  std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
-  // Until when subscribers are expected to be on their way to a crowded node.
-  std::map<Address, Instant> subscribers_move_until;
-  std::map<Address, std::size_t>
-      moving_feeds;  // Links to it that subscribers have dialled to move there, and await.
+  std::set<Address> undialled;                  // Some of those.
+  std::map<Address, Address> detours;           // The node that relays new links to each of these.
+  std::map<Address, std::size_t> greeting;      // Links that are not ready yet.
+  std::map<Address, std::size_t> moving_feeds;  // Shard channels whose subscriptions are on their way to it.
   std::uint64_t last_link = 0;
-  std::map<std::uint64_t, std::uint64_t> subscriber_links;  // By their numbers, the ids of their clients.
+  std::set<std::uint64_t> subscriber_links;  // Their numbers.
   // Nodes that have ended a link of a login with several passwords, since the last turn.
   std::vector<std::pair<std::shared_ptr<Login>, Address>> hang_ups;
   std::function<void(const Login& login, std::string_view push)> invalidate;

@@ -31,6 +31,7 @@ std::optional<Shard> Shard::parse(const resp::Reply& reply) {
   }
   if (fields.size() > 7) shard.recovery = fields[7].integer;
   if (fields.size() > 8) shard.loading = fields[8].integer != 0;
+  if (fields.size() > 9) shard.surely_down = fields[9].integer != 0;
   return shard;
 }
 

@@ -29,6 +29,7 @@ struct Shard {
   std::vector<Address> replicas;
   std::int64_t recovery = 0;  // The epoch of its latest recovery, which may have lost writes.
   bool loading = false;       // It is down only until a copy has read its disk.
+  bool surely_down = false;   // The node that says so is in touch with the voters.
 
   friend bool operator==(const Shard&, const Shard&) = default;
 };

@@ -35,9 +35,8 @@ struct CommandTraits {
   // What chose the shard at which it sends messages through a hub.
   enum Route : std::uint8_t {
     kNoRoute = 0,
-    kByTag = 1 << 0,   // The channel's.
-    kByHome = 1 << 1,  // Its channel has no hash tag.
-    kByKeys = 1 << 2,  // It is a script or transaction, and the node says whether it has published.
+    kByHub = 1 << 0,   // It is a PUBLISH.
+    kByKeys = 1 << 1,  // It is a script or transaction, and the node says whether it has published.
   };
   // A timeout that is written afresh in each send.
   struct Timeout {
@@ -57,6 +56,7 @@ struct CommandTraits {
   // The gateway asks it for itself, and the client hears of no failure. It is worth no wait for a shard in
   // trouble, and is a read on the shared link.
   bool hasty = false;
+  bool follows_hub = false;  // It is hasty, but goes to whichever shard has the hub, and outlasts a failover.
   // While its reply is a number other than 0, it goes again with that number as its last argument.
   bool polls = false;
   bool publishes = false;

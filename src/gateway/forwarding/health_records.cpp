@@ -9,8 +9,7 @@ namespace {
 
 // Messages wait this long for a new primary's subscribers, whose gateways heard of it at the same moment.
 constexpr Duration kTimeToResubscribe = 15ms;
-constexpr Duration kLookAtCrowdEvery = 10ms;
-constexpr Duration kLongestWaitForCrowd = 2s;
+constexpr Duration kLookAtMovesEvery = 10ms;
 constexpr Duration kTroubleAtHome = 1s;
 
 }  // namespace
@@ -38,10 +37,8 @@ Instant HealthRecords::publish_from(ShardIndex shard, Instant now) {
   const Instant usual = record_of(shard).publish_from;
   // A subscriber that comes any later is closed.
   if (dialler_.moving_feeds.contains(map_[shard].primary) && now < usual + commands::kTimeToFollow)
-    return std::max(usual, now + kLookAtCrowdEvery);
-  const auto crowd = dialler_.subscribers_move_until.find(map_[shard].primary);
-  if (crowd == dialler_.subscribers_move_until.end()) return usual;
-  return std::clamp(std::min(crowd->second, now + kLookAtCrowdEvery), usual, usual + kLongestWaitForCrowd);
+    return std::max(usual, now + kLookAtMovesEvery);
+  return usual;
 }
 
 void HealthRecords::note_failure(ShardIndex shard, bool writes, const resp::Refusal& error, Instant now) {

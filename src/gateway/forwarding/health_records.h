@@ -24,7 +24,7 @@ class HealthRecords {
   const resp::Refusal& error_of(ShardIndex shard, bool writes) const {
     return records_[shard].errors[writes];
   }
-  // After a shard has moved, its messages wait for its subscribers, and for longer if they are a crowd.
+  // After a shard has moved, its messages wait for its subscribers.
   Instant publish_from(ShardIndex shard, Instant now);
 
   void note_success(ShardIndex shard, bool writes) { record_of(shard).outages[writes].since = kNever; }

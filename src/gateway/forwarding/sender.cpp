@@ -90,7 +90,8 @@ bool Sender::try_send(Request& request, Instant now) {
 [[gnu::always_inline]] inline ShardIndex Sender::shard_for(const Request& request) const {
   const Command& command = request.command();
   if (command.slot != kNoSlot) return map_.owner(command.slot);
-  if (command.pinned_shard != kNoShard) return command.pinned_shard;
+  if (command.pinned_shard != kNoShard)
+    return command.follows_hub ? map_.owner(messaging::kHubSlot) : command.pinned_shard;
   // Only the shard that may have run it can say so.
   return request.in_doubt() ? request.last_send.shard : map_.home();
 }
@@ -309,6 +310,7 @@ bool Sender::is_past_hope(Request& request, ShardIndex shard, Instant now) {
 
 bool Sender::meet(Obstacle obstacle, Request& request, Instant now, Instant retry_at) {
   Instant& since = request.trouble.since;
+  if (obstacle == Obstacle::kShardFailed && request.command().follows_hub) obstacle = Obstacle::kNotReady;
   if (obstacle != Obstacle::kFinal) since = obstacle == Obstacle::kBacklog ? kNever : std::min(since, now);
   const ShardIndex shard = request.last_send.shard;
   if (obstacle == Obstacle::kShardFailed && !request.command().hasty)

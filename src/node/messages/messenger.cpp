@@ -17,6 +17,9 @@ using messaging::Lane;
 // Longer than a hub's failover. A gateway's client that has changed shard waits this long, once.
 constexpr Duration kWaitForHubsTaking = 1s;
 
+// A gateway listens on a client's connection. The Exchange knows that link by the client's id, plus this.
+constexpr std::uint64_t kGatewayLinks = 1ULL << 62;
+
 bool is_classic(const Message& message) { return message.reach == Message::Reach::kCluster; }
 
 }  // namespace
@@ -87,6 +90,8 @@ void Messenger::follow_shard(Instant now) {
 
 Instant Messenger::tick(Instant now) {
   follow_shard(now);
+  for (const auto& [link, frame] : std::exchange(from_gateways_, {}))
+    frame.empty() ? exchange_.link_closed(link, now) : exchange_.received(link, frame, now);
   close_for_losses(now);
   const Instant due = std::min(exchange_.tick(now), shard_losses_.due());
   return std::exchange(wants_turn_, false) ? now : due;
@@ -236,7 +241,26 @@ messaging::LinkId Messenger::connect(const Address& node) {
 }
 
 void Messenger::send(messaging::LinkId link, std::string_view frame) {
-  send_sized(parts_.links, LinkId(link.value), frame);
+  if (link.value < kGatewayLinks) return send_sized(parts_.links, LinkId(link.value), frame);
+  Connection* const gateway = gateway_of(link);
+  if (gateway == nullptr) return;
+  parts_.dispatcher.guard_message(*gateway);
+  parts_.dispatcher.push(*gateway, commands::push_of_frame(frame).view());
+}
+
+// A gateway's link is closed at the backlog of any subscriber instead.
+std::size_t Messenger::unsent(messaging::LinkId link) const {
+  return link.value < kGatewayLinks ? parts_.links.unsent(LinkId(link.value)) : 0;
+}
+
+Connection* Messenger::gateway_of(messaging::LinkId link) const {
+  const auto found = parts_.clients.all().find(link.value - kGatewayLinks);
+  return found != parts_.clients.all().end() ? &*found->second : nullptr;
+}
+
+// A push must not come amid the running command's reply, so the Exchange gets the frame in its next turn.
+void Messenger::pass_to_own_hub(const commands::Session& link, std::string_view frame) {
+  from_gateways_.emplace_back(link.id + kGatewayLinks, frame);
 }
 
 std::size_t Messenger::on_link_input(LinkId link, std::string_view bytes) {

@@ -20,6 +20,7 @@ class Messenger final : messaging::Host, LinkUser {
     serving::Service& service;
     commands::Executor& executor;
     Dispatcher& dispatcher;
+    const Clients& clients;
     Stats& stats;
   };
 
@@ -42,14 +43,13 @@ class Messenger final : messaging::Host, LinkUser {
   std::uint64_t undelivered(std::uint64_t through);
   std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark);
   commands::Places covered(std::string_view name, bool pattern);
+  void pass_to_own_hub(const commands::Session& link, std::string_view frame);
   std::size_t audience_beyond(ShardId shard, std::string_view channel) const;
 
  private:
   messaging::LinkId connect(const Address& node) override;
   void send(messaging::LinkId link, std::string_view frame) override;
-  std::size_t unsent(messaging::LinkId link) const override {
-    return parts_.links.unsent(LinkId(link.value));
-  }
+  std::size_t unsent(messaging::LinkId link) const override;
   void close(messaging::LinkId link) override { parts_.links.close(LinkId(link.value)); }
   bool is_open(Slot slot, bool write) override;
   bool has_lone_writes() const override { return parts_.replica.has_lone_writes(); }
@@ -66,6 +66,7 @@ class Messenger final : messaging::Host, LinkUser {
 
   bool uses_exchange() const;
   void close_for_losses(Instant now);
+  Connection* gateway_of(messaging::LinkId link) const;
   void follow_map(Instant now);
   void follow_shard(Instant now);
   std::optional<Slot> slot_for_messages(std::string_view entries) const;
@@ -76,6 +77,7 @@ class Messenger final : messaging::Host, LinkUser {
   Epoch led_;            // In which this node leads its shard, as the Exchange has been told.
   std::string entries_;  // What the Exchange has written, and the stream has yet to get.
   std::string routed_;
+  std::vector<std::pair<messaging::LinkId, std::string>> from_gateways_;  // Their frames.
   ShardLosses shard_losses_;
   bool wants_turn_ = false;  // For a round that it has begun, or a client that has waited for it.
 };

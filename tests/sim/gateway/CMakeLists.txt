@@ -1,7 +1,9 @@
 # The gateway's core, the session table, the waiters and a node's exit are compiled once more here, with their probes and broken variants.
 # The linker takes these objects in place of the libraries'.
 file(GLOB machines CONFIGURE_DEPENDS ${src}/gateway/*.cpp ${src}/gateway/core/*.cpp ${src}/gateway/forwarding/*.cpp
-     ${src}/gateway/clients/*.cpp ${src}/sessions/*.cpp ${src}/commands/waiters.cpp ${src}/commands/attempt.cpp)
+     ${src}/gateway/listening/*.cpp
+     ${src}/gateway/clients/*.cpp ${src}/sessions/*.cpp ${src}/commands/waiters.cpp ${src}/commands/attempt.cpp
+     ${src}/commands/scripts/script_commands.cpp)
 file(GLOB harness CONFIGURE_DEPENDS *.cpp)
 
 add_custom_command(

@@ -213,14 +213,8 @@ void Cluster::strike(Duration longest, bool harsh) {
   if (kind <= 1) return disturb_links(length);
   if (kind == 8) return primary.forget_sessions();
   if (truth.busy) return;
-  // Below protocol level 3 a subscriber has no spare link.
   if (kind == 2) {
     fail_over(truth, length / 2, length / 2);
-    const auto covers = [&](const auto& node) {
-      return node.get() != &primary &&
-             node->listens_since <= std::max(stage_.now() - 1s, primary.listens_since);
-    };
-    feeds_harmed_ += primary.listens_since != kNever && std::ranges::none_of(nodes_, covers) ? 1 : 0;
     shard_feeds_crashed_ += primary.has_shard_feed() ? 1 : 0;
     primary.crash();
   } else if (kind == 3) {

@@ -41,8 +41,7 @@ class Cluster {
   void delay_requests(unsigned shard, Duration length);
 
   // How often a subscriber's link has broken while its node went on, or has stalled for a second, or its node
-  // has closed it. A crash counts only if any other node that had the subscription got it later, and within
-  // the last second.
+  // has closed it.
   unsigned feeds_harmed() const;
   // How often a node has crashed while a link on which it had a shard channel's subscription was open.
   unsigned shard_feeds_crashed() const { return shard_feeds_crashed_; }

@@ -1,6 +1,7 @@
 #include "sim/gateway/node.h"
 
 #include "commands/call.h"
+#include "commands/channels.h"
 #include "commands/families.h"
 #include "commands/table.h"
 
@@ -216,7 +217,7 @@ void Node::confirm(std::size_t count) {
 
 void Node::deliver(std::string_view channel, std::string_view message, commands::MessageId id) {
   note_given(message, id);
-  if (id.has_place()) places_.fill(id.place());
+  hub_.append(id.place(), {.channel = channel, .text = message, .turn = id.turn});
   executor_.deliver(channel, message, id);
   serve();
 }
@@ -245,9 +246,31 @@ void Node::push(commands::Session& session, std::string_view message) {
   if (push.elements.at(0).text == "message") fed_messages.emplace(stage_.now(), push.elements.at(2).text);
 }
 
+void Node::pass_to_own_hub(const commands::Session& link, std::string_view bytes) {
+  const messaging::Frame frame =
+      decoded<messaging::Frame>(bytes).value_or(messaging::Frame{.body = messaging::frame::Leave{}});
+  const auto* const listen = std::get_if<messaging::frame::Listen>(&frame.body);
+  const bool trimmed = listen != nullptr && listen->from && stage_.random.chance(0.02);
+  feeds_closed += trimmed ? 1 : 0;
+  hub_.take(link.id, frame.body, slots_.contains(messaging::kHubSlot), !trimmed);
+}
+
+void Node::send_frame(std::uint64_t link, messaging::Frame::Body body) {
+  const auto connection = std::ranges::find(connections_, link, &Connection::id);
+  if (connection == connections_.end() || connection->closed) return;
+  if (const auto* const delivery = std::get_if<messaging::frame::Delivery>(&body)) {
+    const std::string text(messaging::read_post(delivery->post).text);
+    fed_messages.emplace(stage_.now(), text);
+    feeds_closed += overtaken_texts_.count(text);  // The gateway then does what a node would.
+  }
+  push(*connection,
+       commands::push_of_frame(encoded(messaging::Frame{messaging::kCommonLane, std::move(body)})).view());
+}
+
 void Node::note_given(std::string_view text, commands::MessageId id) {
   std::string& latest = latest_[id.turn.publisher];
   overtaken_ = is_later(latest, text);
+  if (overtaken_) overtaken_texts_.emplace(text);
   if (!overtaken_) latest = text;
 }
 

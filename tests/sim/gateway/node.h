@@ -11,6 +11,7 @@
 #include "keyspace/keyspace.h"
 #include "resp/load_notice.h"
 #include "resp/request_parser.h"
+#include "sim/gateway/hub.h"
 #include "sim/gateway/wire.h"
 
 namespace quorate::sim::gateways {
@@ -75,8 +76,7 @@ class Node final : public commands::Host {
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   std::multimap<Instant, std::string> fed_messages;
-  Instant listens_since = kNever;  // To a classic channel.
-  unsigned feeds_closed = 0;       // For a message that had been overtaken.
+  unsigned feeds_closed = 0;  // For a message that had been overtaken, or that its log no longer had.
   keyspace::Keyspace db;
   std::vector<Shard> map;
 
@@ -101,14 +101,12 @@ class Node final : public commands::Host {
   bool is_open(std::optional<Slot> slot, bool write) override;
   bool is_source_of(Slot slot) override { return !is_standby && is_open(slot, false); }
   void push(commands::Session& session, std::string_view message) override;
-  void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
-    listens_since = subscribers > 0 ? stage_.now() : kNever;
-  }
   bool pass_to_hub(const commands::Message& message, bool /*may_leave*/) override {
     carry(message.channel, message.text, {.turn = message.turn});
     return true;
   }
-  commands::Places covered(std::string_view /*name*/, bool /*pattern*/) override { return places_; }
+  void pass_to_own_hub(const commands::Session& link, std::string_view frame) override;
+  void send_frame(std::uint64_t link, messaging::Frame::Body body);
   void disconnect(commands::Session& session) override;
   void log(std::string_view /*line*/) override {}
 
@@ -120,7 +118,8 @@ class Node final : public commands::Host {
   std::deque<std::pair<std::uint64_t, commands::Message>> messages_;  // Each waits for that many entries.
   std::map<std::uint64_t, std::string> latest_;  // The text of each publisher's latest message.
   bool overtaken_ = false;                       // The message that it was last given.
-  commands::Places places_;
+  std::set<std::string> overtaken_texts_;
+  Hub hub_{std::bind_front(&Node::send_frame, this)};
   Tenure tenure_;
   SlotSet slots_;
   std::uint64_t confirmed_ = 0;  // How many entries have left the tail.

@@ -19,8 +19,13 @@ Result run_seed(std::uint64_t seed, Detail detail) {
 
 TEST(Gateways, KeepEveryRule) { expect_every_rule_kept(run_seed, 400); }
 
-// A subscription moves to another shard, whose primary fails before the new spare link is whole.
-TEST(Gateways, KeepOldLinksUntilTheSpareIsWhole) { EXPECT_FALSE(run_seed(2167, Detail::kSilent).violation); }
+// These once closed a subscriber that had missed nothing, or left one open that had.
+TEST(Gateways, CloseASubscriberOnlyForAGap) {
+  for (const std::uint64_t seed : {2021, 2167, 4834, 5419, 900425, 901231})
+    EXPECT_FALSE(run_seed(seed, Detail::kSilent).violation) << "seed " << seed;
+  for (const std::uint64_t seed : {1219, 2001, 2763})
+    EXPECT_FALSE(run_trial(seed, Detail::kSilent, {.replacing = true}).violation) << "seed " << seed;
+}
 
 // Clients take an outage's backlog from one shard's queue to another's.
 TEST(Gateways, ShedNoBacklogOfAnOutage) {

@@ -16,6 +16,7 @@ class Trial {
   Trial(Stage& stage, Variant variant)
       : stage_(stage),
         one_subscriber_(variant.one_subscriber),
+        at_fourth_level_(variant.at_fourth_level),
         harsh_(stage.random.chance(0.6)),
         latency_(stage.any_scale(50us, 2ms)),
         cluster_(stage, 2 + stage.random.below(2), latency_) {
@@ -150,7 +151,7 @@ class Trial {
     if (!one_subscriber_) subscribe_to_shard();
     if (subscriber_ != nullptr && subscriber_->connected()) return;
     const unsigned harm = cluster_.feeds_harmed() + (one_subscriber_ ? cluster_.shard_feeds_crashed() : 0);
-    if (subscriber_ != nullptr && !has_skipped_a_message() &&
+    if (subscriber_ != nullptr && !at_fourth_level_ && !has_skipped_a_message() &&
         !subscriber_is_at_stopped_gateway(*subscriber_) && cluster_.keeps_order() &&
         harm == feeds_harmed_before_ && !has_waited_in_vain(*subscriber_, *news_))
       throw Violation{"a subscriber was closed for nothing"};
@@ -165,8 +166,8 @@ class Trial {
     if (shard_subscriber_ != nullptr && shard_subscriber_->connected()) return;
     const unsigned reasons = cluster_.feeds_harmed() + cluster_.shard_feeds_crashed();
     if (std::exchange(reasons_before_, reasons) == reasons && shard_subscriber_ != nullptr &&
-        !subscriber_is_at_stopped_gateway(*shard_subscriber_) && cluster_.keeps_order() &&
-        !has_waited_in_vain(*shard_subscriber_, *subscription_))
+        !at_fourth_level_ && !subscriber_is_at_stopped_gateway(*shard_subscriber_) &&
+        cluster_.keeps_order() && !has_waited_in_vain(*shard_subscriber_, *subscription_))
       throw Violation{"a subscriber was closed for nothing", "of a shard channel"};
     ask_for_shard_channel(add_application(gateways_.front()));
   }
@@ -224,6 +225,7 @@ class Trial {
 
   Stage& stage_;
   const bool one_subscriber_;
+  const bool at_fourth_level_;  // Any change of a primary may then close its subscribers.
   const bool harsh_;
   const Duration latency_;
   Cluster cluster_;

@@ -33,6 +33,11 @@ bool Fleet::is_primary(NodeNumber number) const {
   return std::ranges::count(shards, number, &Shard::primary) != 0;
 }
 
+const messaging::Roster& Fleet::roster() const {
+  const auto has_hub = [](const Shard& shard) { return shard.record.slots.contains(messaging::kHubSlot); };
+  return std::ranges::find_if(shards, has_hub)->committed.log(messaging::kCommonLane).roster();
+}
+
 // ---- Links ----
 
 LinkId Fleet::connect(Node& from, NodeNumber to) {
@@ -80,7 +85,9 @@ void Fleet::carry(LinkId id, std::size_t way) {
   direction.moved_at = stage.now();
   if (!direction.frames.empty()) stage.after(stage.any_scale(20us, 1ms), [=, this] { carry(id, way); });
   to.run([this, &to, id, frames = std::move(frames)] {
+    to.in_frame = true;
     for (const std::string& frame : frames) to.exchange.received(id, frame, stage.now());
+    to.in_frame = false;
   });
 }
 
@@ -137,7 +144,7 @@ void Fleet::commit(Shard& shard, std::size_t through) {
     const messaging::Change change = *decoded<messaging::Change>(bytes);
     shard.committed.apply(slot, change);
     if (const auto* const append = std::get_if<messaging::change::Append>(&change))
-      judge.commit(slot * messaging::kLanes / kSlotCount, messaging::read_post(append->post));
+      judge.commit(slot * messaging::kLanes / kSlotCount, messaging::read_post(append->post), roster());
     const auto* const keep = std::get_if<messaging::change::Keep>(&change);
     if (keep != nullptr && !messaging::read_post(keep->post).is_loss())
       judge.message(messaging::read_post(keep->post).text).write_committed = true;

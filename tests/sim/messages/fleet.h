@@ -56,6 +56,7 @@ class Node final : messaging::Host {
   messaging::Ledger ledger;
   messaging::Exchange exchange;
   bool alive = true;
+  bool in_frame = false;  // It is taking one from another node.
   Instant awake_since;
   Shard* shard = nullptr;  // That it believes that it leads,
   Tenure tenure;           // and in which tenure.
@@ -108,6 +109,7 @@ class Fleet {
   Node& node(NodeNumber number) { return *nodes_.at(number); }
   unsigned size() const { return nodes_.size(); }
   bool is_primary(NodeNumber number) const;
+  const messaging::Roster& roster() const;  // As it is committed.
 
   // ---- Faults and changes ----
 

@@ -16,11 +16,12 @@ void Judge::confirm(std::size_t index) {
     stage_.violate("a PUBLISH was confirmed that its hub's copies lack", std::to_string(index));
 }
 
-void Judge::commit(Lane lane, const messaging::Post& post) {
+void Judge::commit(Lane lane, const messaging::Post& post, const messaging::Roster& roster) {
   if (post.is_loss()) return logs_[lane].push_back(nullptr);
   Message& logged = message(post.text);
   logs_[lane].push_back(&logged);
   logged.spread = post.spread;
+  if (post.spread == messaging::Spread::kCommon) logged.uncounted = roster.count(post.channel, matches);
   logged.logged_at = stage_.now();
   if (std::exchange(logged.logged, true))
     stage_.violate("a message is in the log twice", std::string(post.text));
@@ -29,7 +30,7 @@ void Judge::commit(Lane lane, const messaging::Post& post) {
 void Judge::hear(Subscriber& subscriber, const messaging::Post& post, messaging::Place place) {
   ++deliveries_;
   const Lane lane = post.lane();
-  const Message& heard = message(post.text);
+  Message& heard = message(post.text);
   const auto& log = logs_[lane];
   const auto fail = [&](const char* kind) {
     stage_.violate(kind,
@@ -53,6 +54,8 @@ void Judge::hear(Subscriber& subscriber, const messaging::Post& post, messaging:
     if (!ordered || !subscriber.wants(earlier->channel)) continue;
     if (earlier->confirmed) return fail("a message overtook its publisher's last");
   }
+  if (subscriber.counted && subscriber.is_owed(heard) && heard.uncounted-- == 0)
+    return fail("a message reached more subscribers than the roster had");
   last = place.number;
   subscriber.heard.insert(&heard);
 }

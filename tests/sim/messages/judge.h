@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "messaging/post.h"
+#include "messaging/ledger.h"
 #include "sim/stage.h"
 
 namespace quorate::sim::messages {
@@ -28,6 +28,7 @@ struct Message {
   bool write_committed = false;
   bool logged = false;
   Instant logged_at;
+  std::size_t uncounted = SIZE_MAX;  // How many more of the subscribers on the roster may hear it.
 };
 
 struct Subscriber {
@@ -43,6 +44,7 @@ struct Subscriber {
   Instant confirmed_at = kNever;
   std::size_t waits = 0;
   bool open = true;
+  bool counted = false;                                 // A frame from the hub has confirmed it.
   std::array<std::uint64_t, messaging::kLanes> last{};  // The number of its last message in each lane.
   std::set<const Message*> heard;
 };
@@ -58,7 +60,7 @@ class Judge {
   Message& message(std::size_t index) { return messages_.at(index); }
   void confirm(std::size_t index);
   // The lane's log has gained this entry on every copy.
-  void commit(Lane lane, const messaging::Post& post);
+  void commit(Lane lane, const messaging::Post& post, const messaging::Roster& roster);
   void hear(Subscriber& subscriber, const messaging::Post& post, messaging::Place place);
   // It must have had every message that was in its lane's log by then.
   void check_awake(const Subscriber& subscriber, Instant then) const;

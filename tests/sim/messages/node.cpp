@@ -158,7 +158,14 @@ void Node::settle(messaging::Ticket ticket, bool succeeded) {
     return void(++fleet_.doubted_publishes);
   }
   Subscriber& subscriber = *tickets_.at(ticket.reply - 1);
-  if (--subscriber.waits == 0) subscriber.confirmed_at = stage_.now();
+  if (--subscriber.waits != 0) return;
+  subscriber.confirmed_at = stage_.now();
+  subscriber.counted = exchange.spread() == messaging::Spread::kCommon && subscriber.open && in_frame;
+  const auto has_it = [&](const auto& listener) {
+    return listener.second.contains({subscriber.pattern, subscriber.name});
+  };
+  if (subscriber.counted && std::ranges::none_of(fleet_.roster().names(), has_it))
+    stage_.violate("a subscription was confirmed that the roster lacks", subscriber.name);
 }
 
 void Node::deliver(const messaging::Post& post, messaging::Place place, Instant made_at) {

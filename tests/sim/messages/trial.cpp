@@ -44,6 +44,12 @@ class Trial {
       if (subscriber.waits != 0) throw Violation{"a subscription was never confirmed", subscriber.name};
     }
     stage.run_to(stage.now());
+    for (const std::string& channel : channels_) {
+      const auto wants = [&](const Subscriber& each) { return is_open(each) && each.wants(channel); };
+      if (std::cmp_not_equal(fleet_.roster().count(channel, matches),
+                             std::ranges::count_if(subscribers_, wants)))
+        throw Violation{"the roster stayed wrong", channel, true};
+    }
     for (const Shard& shard : fleet_.shards) {
       const messaging::Ledger& ledger = fleet_.node(shard.primary).ledger;
       std::size_t left = ledger.kept().size();
@@ -76,6 +82,7 @@ class Trial {
 
   messaging::HubLimits limits() {
     messaging::HubLimits drawn = limits_of_hubs();
+    if (!gentle_ && random_.chance(0.3)) drawn.count_for = stage.any_scale(1500ms, 10s);
     if (cramped_) drawn.stalled_bytes = (drawn.waiting_bytes = std::size_t{400} << random_.below(6)) / 4;
     return drawn;
   }
