@@ -75,7 +75,7 @@ def test_folders_open_whole_and_again_once_rewritten(make_cluster, folder, rings
 
     for start in range(2):
         cluster.start()
-        if release in SEALED and not with_rings and start == 0:
+        if release in SEALED and start == 0:
             accept_copied_folders(cluster)
         cluster.wait_healthy()
         check_answers(cluster, saved)

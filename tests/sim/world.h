@@ -150,7 +150,8 @@ class World {
   std::map<std::string, unsigned> events_;
   std::pair<Instant, std::string> last_event_;
   std::map<Tenure, Offset> answered_;
-  std::set<Epoch> forgotten_;  // Chosen records that some later roll has lacked.
+  std::uint64_t driver_died_in_ = 0;  // The last roll whose renewal lost its driver.
+  std::set<Epoch> forgotten_;         // Chosen records that some later roll has lacked.
   std::unordered_map<WriteId, Origin> origins_;
   std::map<ShardId, std::map<NodeNumber, Position>> received_;  // The furthest that each node has followed.
   std::vector<std::uint64_t> bus_bytes_;

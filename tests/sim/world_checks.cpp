@@ -46,12 +46,18 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
                   fmt::format("roll {} has {}, not {}", roll.number, roll.margin, due_margin(roll.seats)));
   }
   check_nothing_is_forgotten(roll);
-  // A cold renewal lets shards wait for an operator, so it needs a cause.
+  // A cold renewal lets shards wait for an operator, so it needs a cause. A running copy that cannot be heard
+  // is one, and so is a driver that died amid a renewal (R1).
+  const auto hides_nodes = [&](const char* fault) { return plan.faults.weights.contains(fault); };
+  if (std::ranges::any_of(std::array{"pause", "partition", "censor", "congest", "degrade_network"},
+                          hides_nodes))
+    return;
   const auto has_receipt = [&](const cluster::Seat& seat) {
     return machines_[number_of(seat.node)].has_receipt_of(seat.run);
   };
   const cluster::Roll* before = records.before_cold_renewal(map);
-  if (before != nullptr && std::ranges::all_of(before->seats, has_receipt) && each_shard_runs())
+  if (before != nullptr && before->number != driver_died_in_ &&
+      std::ranges::all_of(before->seats, has_receipt) && each_shard_runs())
     stage.violate("a renewal is cold though every seat has its receipt", fmt::format("roll {}", roll.number));
 }
 
