@@ -129,6 +129,7 @@ class World {
   void check_copies_had(WriteId write, const replication::View& view);
 
   const Plan plan;
+  bool may_hide_nodes = false;  // Its random faults can keep a running node from being heard.
   Stage stage;
   Network network;
   History history;

@@ -48,10 +48,7 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
   check_nothing_is_forgotten(roll);
   // A cold renewal lets shards wait for an operator, so it needs a cause. A running copy that cannot be heard
   // is one, and so is a driver that died amid a renewal (R1).
-  const auto hides_nodes = [&](const char* fault) { return plan.faults.weights.contains(fault); };
-  if (std::ranges::any_of(std::array{"pause", "partition", "censor", "congest", "degrade_network"},
-                          hides_nodes))
-    return;
+  if (may_hide_nodes) return;
   const auto has_receipt = [&](const cluster::Seat& seat) {
     return machines_[number_of(seat.node)].has_receipt_of(seat.run);
   };

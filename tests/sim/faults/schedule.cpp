@@ -61,6 +61,8 @@ Faults::Faults(World& world)
     }
   }
   if (!world.plan.faults.weights.empty()) plan_ = world.plan.faults;
+  for (const char* name : {"pause", "partition", "censor", "congest", "degrade_network"})
+    world.may_hide_nodes |= plan_.weights.contains(name);
   auto unknown = plan_.weights;
   for (const Kind& kind : kAll) {
     if (const auto weight = unknown.extract(kind.name)) kinds_.insert(kinds_.end(), weight.mapped(), kind);
