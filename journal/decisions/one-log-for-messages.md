@@ -51,10 +51,30 @@ Links belong to a login, so the nodes still enforce rights and revocations. A cl
 
 The lookout had spared wide patterns a link to every node for each subscriber. One link to each node for each login needs no such rule.
 
+## Figures
+
+Three shards of three copies ran on four cores of a very busy machine, three times each and alternately. The times are means for one command at a time, and vary more between runs than between versions. Throughput and the cost of a delivery were not measured.
+
+| | 0.3.1 | Now |
+| --- | --- | --- |
+| Links for 1,000 subscribers of one channel | 1,834 | 1 |
+| `SUBSCRIBE` through a gateway, µs | 388, 1,182, 600 | 1,254, 1,512, 1,127 |
+| `PUBLISH` through a gateway, µs | 710, 1,604, 1,696 | 1,304, 1,766, 1,918 |
+| `PUBLISH` at a node, µs | 607, 1,367, 1,231 | 1,029, 1,346, 658 |
+
+`SUBSCRIBE` now takes a question and a round at the hub, and a gateway runs a client's subscriptions one command at a time.
+
 ## What the checks found
 
 - Seed 258 of the simulator, which begins at level 4: a node that had not heard of level 5 took its old lane's heartbeats for signs of life, and stayed deaf. A node at level 5 now answers no listener of those lanes.
 - The first fix for notifications closed a wide pattern's subscriber for a link that had come back and shown its node still mute. The doubt is now kept for each node.
+- A new gateway has no level until its first login has brought a map. It took that for level 4, and closed its first subscriber.
+- A node built no events while its only subscription was a gateway's to one channel of them.
+- One message of 3 MB for 100 subscribers took a gateway of 128 MB to 137 MB, since all copies are now made within one turn. A client is now shed before the copy.
+
+## What is left
+
+A gateway of 0.3.1 asks the hubs of level 4 for its counts, and holds each subscription at two nodes. So at level 5 its own `PUBLISH` can count too few, and the roster counts its subscribers twice, until it is upgraded. The fix would have every primary pass that question on to the hub.
 
 ## What stays possible
 

@@ -12,3 +12,5 @@
 The fix stays, since the old count was wrong for as long as the node was frozen. A hub could rank the claims by their epochs, but those are not in the frame. That was not tried.
 
 **Test.** `test_a_subscriber_is_counted_once_while_its_former_primary_is_frozen` failed 19 times of 20 without the fix. Two earlier forms of it, with one gateway and three shards, did not show the bug.
+
+**Later.** A gateway now counts by [one log and its roster](../../decisions/one-log-for-messages.md). `tests/cluster/test_gateway_counts.py` has replaced the scripts.

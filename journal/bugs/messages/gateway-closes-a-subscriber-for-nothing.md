@@ -1,4 +1,4 @@
-# The simulator says that a gateway closes a subscriber for nothing (open)
+# The simulator says that a gateway closes a subscriber for nothing
 
 **Found by** the gateway's simulator. Changes of timing have moved it away from its first four seeds, which were never traced.
 
@@ -12,3 +12,5 @@
 Later changes of timing moved the close away from those two seeds as well. It now shows in seed 4834, for a shard channel, and in seed 1219 of a replacement. Neither has been traced, nor tried with the more exact judge.
 
 **Test.** `tests/known/bugs/gateway_closes_a_subscriber_for_nothing.py`, which is expected to fail.
+
+**End.** The cause was never traced, and the code has gone: a gateway now follows [one log and its roster](../../decisions/one-log-for-messages.md) on one link. The seeds pass, as `Gateways.CloseASubscriberOnlyForAGap`.

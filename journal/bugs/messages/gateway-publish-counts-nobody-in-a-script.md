@@ -22,3 +22,5 @@
 No way is exact while the script's shard is cut off from a new subscriber's node: the script or the `SUBSCRIBE` would have to wait, and the manual promises that both go on. In a healthy cluster the last way could work, and is the one to try.
 
 **Tests.** `test_a_publish_in_a_transaction_counts_the_subscribers_of_all_shards` fails without the fix, and `test_a_transaction_that_publishes_succeeds_beside_a_silent_hub` bounds its cost. For scripts, `tests/known/bugs/gateway_publish_counts_nobody_in_a_transaction_or_script.py` shows the bug.
+
+**Later.** `ONCE` now counts by [one log and its roster](../../decisions/one-log-for-messages.md). A script cannot wait for the hub, so [the manual](../../../docs/messages.md) states what it counts, and `test_a_script_counts_the_subscribers_of_its_own_node` has replaced the script.

@@ -14,3 +14,5 @@ This was a known issue, which a test had met on a slow machine. A model tester f
 
 **Why the gateway alone cannot fix it.** In `test_publish_does_not_wait_long_for_a_silent_hubs_count`, the silent primary has no subscriber, and three `PUBLISH` commands must succeed. In `tests/known/bugs/gateway_publish_counts_too_few_at_a_slow_hub.py` it has one, and `PUBLISH` must count it, wait or fail. Only the silent primary knows which case holds, so no rule at the gateway passes both.
 A fix must either fail a `PUBLISH` whose message will be delivered, or have `SUBSCRIBE` wait until other shards know of it. A new hub also counts too few until the other nodes have named their subscribers again. The gateway could ask every primary meanwhile, at one request for each shard and message. That has not been tried.
+
+**Later.** A gateway now counts by [one log and its roster](../../decisions/one-log-for-messages.md). `tests/cluster/test_gateway_counts.py` has replaced the scripts.

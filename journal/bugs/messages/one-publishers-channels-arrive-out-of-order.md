@@ -1,4 +1,4 @@
-# One publisher's channels arrive out of order (open)
+# One publisher's channels arrive out of order
 
 **Found by** a model tester.
 
@@ -18,3 +18,5 @@
 **Test.** `tests/known/bugs/messages_one_publishers_channels_arrive_out_of_order.py`, which is expected to fail.
 
 **An attempt.** [A prototype](../../prototypes/common-lane.patch) has the one lane, and gateways that sort messages across subscriptions. The script then found no message out of order. One lane by itself would let one shard stop all publishing, and [the part that moves the lane](publish-fails-while-one-shard-is-down.md) is not sound yet.
+
+**Fix.** All channels now share [one log and its roster](../../decisions/one-log-for-messages.md). `test_one_connections_messages_keep_their_order_across_channels` has replaced the script, and fails on 0.3.1.

@@ -28,3 +28,5 @@ The prototype is not sound yet, and these failures have not been traced:
 - `test_a_feed_that_joins_late_does_not_overtake_one_that_lags` once saw no second feed.
 
 The prototype also lacks a Spin model, and two of its replacements for tests check less than those tests did.
+
+**Now.** All channels share [one log and its roster](../../decisions/one-log-for-messages.md), so only the hub's shard matters, and its outage stops every `PUBLISH`.

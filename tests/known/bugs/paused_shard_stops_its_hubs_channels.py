@@ -1,6 +1,6 @@
 """The only node of one shard is paused. At another shard, a script and a PUBLISH send to a subscriber of the same node, on 16 channels each.
 Right: it hears them all, as in 0.2.1. In the control nothing is paused.
-This is the strict form of the three tests in test_gateway_messages.py and test_revoked_subscribers.py that choose a hub outside the paused shard."""
+This is the strict form of the three tests in test_gateway_messages.py and test_revoked_subscribers.py that pause another shard than the hub's."""
 
 import contextlib
 import os
