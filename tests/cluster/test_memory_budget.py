@@ -135,7 +135,8 @@ def test_the_kernel_takes_little_of_a_burst_before_the_server_runs(make_cluster,
 
 @pytest.mark.parametrize("through", ["node", "gateway"])
 def test_a_receive_buffer_grows_for_large_requests_and_counts_until_its_close(make_cluster, through):
-    cluster = make_cluster(shards=1, replicas=0)
+    # Buffers get only the room that data cannot need. With the default limit, a machine that is in use has none.
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="1gb")
     server = cluster.primary() if through == "node" else cluster.add_gateway()
     before = part(server, "receive_buffers")
     with server.connect() as client:
