@@ -14,7 +14,7 @@ inline constexpr std::size_t kFirstReceiveBuffer = 16 << 10;
 // It sets no limit until it draws on a budget, and must not move after that.
 class ReceivePool {
  public:
-  // A buffer cannot shrink, so the pool never takes the room that data may still need, which `kept` gives.
+  // A buffer cannot shrink, so the pool leaves data the room that it may still need, which `kept` gives.
   void draw_on(Budget& budget, std::function<std::size_t()> kept);
 
   // The most by which one buffer may grow now. It is a share, so that something is left for the next.

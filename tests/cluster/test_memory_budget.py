@@ -133,10 +133,9 @@ def test_the_kernel_takes_little_of_a_burst_before_the_server_runs(make_cluster,
             assert client.read() == "OK"
 
 
-@pytest.mark.parametrize("through", ["node", "gateway"])
-def test_a_receive_buffer_grows_for_large_requests_and_counts_until_its_close(make_cluster, through):
-    # Buffers get only the room that data cannot need. With the default limit, a machine that is in use has none.
-    cluster = make_cluster(shards=1, replicas=0, maxmemory="1gb")
+@pytest.mark.parametrize(("through", "limit"), [("node", "auto"), ("node", "100%"), ("gateway", "auto")])
+def test_a_receive_buffer_grows_for_large_requests_and_counts_until_its_close(make_cluster, through, limit):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory=limit)
     server = cluster.primary() if through == "node" else cluster.add_gateway()
     before = part(server, "receive_buffers")
     with server.connect() as client:
