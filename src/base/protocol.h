@@ -8,11 +8,9 @@ namespace quorate {
 // Lower levels than the fourth are not spoken, though stored maps may have them. Level 0 stands for the
 // releases before there were levels.
 using ProtocolLevel = unsigned;
-inline constexpr ProtocolLevel kFirstProtocolLevel = 1;  // That of a stored value which gives none.
-inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
-inline constexpr ProtocolLevel kThirdProtocolLevel = 3;
-inline constexpr ProtocolLevel kFourthProtocolLevel = 4;                     // Release 0.3.1.
-inline constexpr ProtocolLevel kFifthProtocolLevel = 5;                      // Release 0.4.0.
+inline constexpr ProtocolLevel kFirstProtocolLevel = 1;   // That of a stored value which gives none.
+inline constexpr ProtocolLevel kFourthProtocolLevel = 4;  // Release 0.3.1.
+inline constexpr ProtocolLevel kFifthProtocolLevel = 5;   // Release 0.4.0.
 inline constexpr ProtocolLevel kLowestProtocolLevel = kFourthProtocolLevel;  // That this program speaks.
 
 ProtocolLevel highest_protocol_level();  // That this program knows.

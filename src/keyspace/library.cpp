@@ -34,7 +34,7 @@ class Import final : public replication::LibraryImport {
     return libraries_in(source_, moved);
   }
 
-  void describe(const SlotSet& moved, bool /*fourth_level*/, std::string& entries) const override {
+  void describe(const SlotSet& moved, std::string& entries) const override {
     const bool follows = follows_a_source(source_, moved);
     const Holds before(library_value(target_, Holds::kKey)),
         after = before.after_move(Holds(library_value(source_, Holds::kKey)), moved);

@@ -77,14 +77,12 @@ struct View {
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
   bool contested = false;  // A copy outside `in_sync` may take over, so the voters confirm each round (S19).
-  bool third_level = false;  // No node can go back to a release that knows only plain rings and new files.
   std::optional<Member> logger;      // It syncs every write, in place of a second copy (L1).
   std::optional<Offset> anchor;      // While the shard may have a logger: where its tail must begin (L2).
   std::optional<TailSource> splice;  // While the shard has no live copy: a tail for this copy to append (L4).
   bool wants_no_copy = false;        // It has them all, well placed, and none is about to leave.
   Tenure recovery;                   // That an operator's latest recovery began, or zero.
   Epoch cold_from;                   // The voters may have forgotten records from before this (R2).
-  bool fourth_level = false;         // Every node stops a shard that is exposed (F6).
   bool fifth_level = false;          // Every node runs 0.4.0 or later.
   // While the shard has no live copy: this one is eligible, once it has cut its log back to here (S18).
   std::optional<Position> cut_at;

@@ -58,8 +58,8 @@ class LibraryImport {
   // The source's, as Dataset::libraries_of gives them.
   virtual std::optional<Libraries> libraries_of(const SlotSet& /*moved*/) const { return std::nullopt; }
   // Appends entries that give the target the code that it lacks, and have it withhold those of `moved` that
-  // the source withholds. Applies nothing. Without `fourth_level`, the next primary may run 0.3.0.
-  virtual void describe(const SlotSet& /*moved*/, bool /*fourth_level*/, std::string& /*entries*/) const {}
+  // the source withholds. Applies nothing.
+  virtual void describe(const SlotSet& /*moved*/, std::string& /*entries*/) const {}
 };
 
 // Slots that are not served as usual. The first two sets hold only part of their keys. Each may include slots

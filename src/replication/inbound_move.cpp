@@ -88,7 +88,7 @@ bool InboundMove::execute() {
   if (complete_ && !rest.empty()) return false;
   // Either shard may have changed a library since the Offer. The source has taken no change since it stopped.
   if (complete_ && declines_for_functions(context_, library_->libraries_of(transfer_.slots))) return false;
-  if (complete_) library_->describe(transfer_.slots, context_.view->fourth_level, entries);
+  if (complete_) library_->describe(transfer_.slots, entries);
   const std::optional<Round> round = rounds_.execute(entries);
   if (!round) return false;
   if (complete_ && source_ && context_.time != 0) {

@@ -274,8 +274,6 @@ void Assignment::order_view(const Record& record) {
       .ack_after = record.ack_after,
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
   if (holds_last_data() && status_->holding.shard != view.shard) view.may_rebuild = false;
-  view.third_level = map_.level() >= kThirdProtocolLevel;
-  view.fourth_level = map_.level() >= kFourthProtocolLevel;
   view.fifth_level = map_.level() >= kFifthProtocolLevel;
   view.cold_from = make_epoch(map_.roll().cold_floor(), {});
   view.wants_no_copy = wants_no_copy(map_, record);

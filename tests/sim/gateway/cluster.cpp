@@ -143,7 +143,7 @@ void Cluster::move_slots(Truth& from, Truth& to, SlotSet slots) {
     const auto library = target.db.import_library();
     while (const std::optional<Entry> entry = take_entry(left))
       entry->slot == kLibrarySlot ? void(library->apply(entry->whole)) : void(arriving += entry->whole);
-    library->describe(slots, true, arriving);
+    library->describe(slots, arriving);
     source.db.describe_drop(slots, from.log.emplace_back());
     QUORATE_CHECK(target.db.apply(to.log.back()) && source.db.apply(from.log.back()));
     from.shard.slots = from.shard.slots - slots;
