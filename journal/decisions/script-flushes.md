@@ -25,6 +25,7 @@ A gateway kept the bodies of `EVAL`, and sent an `EVALSHA` as an `EVAL` to a sha
 - To carry the number with a move is not enough (`DRAFT_K2_MERGE`). A flush covers slots, so a shard can get flushed slots, give its own away, and never be flushed. A move therefore drops the scripts of the side with the lower number.
 - I first meant the node to push the mark when an `EVAL` ran. A repeat after a failover gets its stored reply and runs nothing, so the script would have had no mark. The reply to `GATEWAY EXPECT` comes with every send, and counts only with the request's final reply.
 - The node asks from inside the handler of `EVALSHA`, and undoes the request as it does for a reply that is too large. So `ONCE` and transactions need nothing of their own, and a call whose script is stored pays nothing.
+- A script with no stamp first got the mark zero, as one from before every flush. But a flush below level 5 leaves a shard's mark at zero too, and a model tester saw flushed scripts run again after the upgrade. Such a script now has no mark. Its `EVALSHA` gets `NOSCRIPT` at a shard that lacks it, until a client sends it again.
 - Any user can speak as a gateway, so a shard takes a body only from a user who could have stored it. The gateway's table by user could then go.
 - Every call of a cold pipeline is refused, and each would have carried the body. A call that was sent before the body went on its link is now sent once more without it.
 

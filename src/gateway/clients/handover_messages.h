@@ -17,8 +17,7 @@ namespace quorate::gateway::handover {
 struct Script {
   std::string user;
   std::string body;
-  keyspace::FlushMark
-      mark;  // A gateway of 0.3.1 gives none, so any flush since level 5 has ended the script.
+  keyspace::FlushMark mark;  // A gateway of 0.3.1 gives none, so no shard is brought its scripts.
   QUORATE_FIELDS(user, body, mark)
 };
 

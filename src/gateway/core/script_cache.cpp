@@ -58,6 +58,7 @@ void ScriptCache::make_room() {
 }
 
 void ScriptCache::note_given(Script& script, const keyspace::ScriptStamp& stamp) {
+  if (stamp.for_script() == keyspace::FlushMark()) return;
   if (!script.mark || !script.mark->covers(stamp.flushes)) script.edition = ++edition_;
   script.mark = script.mark.value_or(keyspace::FlushMark()) | stamp.for_script();
 }

@@ -22,7 +22,7 @@ struct Script {
   std::string body;
   std::string user;  // Who first sent it. Only a gateway of 0.3.1 needs that, at a take-over.
   Publishes publishes = Publishes::kNo;
-  std::optional<keyspace::FlushMark> mark;  // None until a shard has answered a request that had the body.
+  std::optional<keyspace::FlushMark> mark;  // None until a shard has stamped a request that had the body.
   absl::flat_hash_map<std::uint64_t, unsigned> senders;  // How many such requests each client has under way.
   // The link that has last carried the body to a shard that asked for it, and when.
   std::uint64_t brought_on = 0;
@@ -56,7 +56,8 @@ class ScriptCache {
   std::shared_ptr<Script> add(std::string_view user, std::string_view body);
   std::shared_ptr<Script> find(std::string_view sha);
 
-  // A client has sent the script to a shard that gave this stamp.
+  // A client has sent the script to a shard that gave this stamp. An empty stamp gives no mark, since a flush
+  // below level 5 has left no trace by which a shard could refuse the script.
   void note_given(Script& script, const keyspace::ScriptStamp& stamp);
   // Visits the scripts whose marks have passed a flush since `edition`, and brings that up to date.
   void visit_since(std::uint64_t& edition, absl::FunctionRef<void(const Script&)> visit) const;
