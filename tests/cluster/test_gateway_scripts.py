@@ -65,7 +65,8 @@ def test_a_script_that_never_ran_is_unknown_as_at_a_node(make_cluster):
         assert client.pipeline(both)[-1] == [1, 2]
 
 
-def test_a_user_who_loses_eval_is_never_told_that_its_evalsha_is_forbidden(make_cluster):
+@pytest.mark.parametrize("lost, elsewhere", [(["-eval"], 1), (["-eval", "-eval_ro", "-script"], "NOSCRIPT")])
+def test_a_user_who_loses_eval_is_never_told_that_its_evalsha_is_forbidden(make_cluster, lost, elsewhere):
     cluster = make_cluster(replicas=0)
     for node in cluster.nodes:
         assert node.call("ACL", "SETUSER", "trips", "on", ">t", "~*", "+@all") == "OK"
@@ -73,9 +74,10 @@ def test_a_user_who_loses_eval_is_never_told_that_its_evalsha_is_forbidden(make_
         assert client.call("AUTH", "trips", "t") == "OK" and client.call("EVAL", ADD, 1, cluster.key(0)) == 1
         assert cluster.primary(1).call("SCRIPT", "LOAD", ADD) == SHA
         for node in cluster.nodes:
-            assert node.call("ACL", "SETUSER", "trips", "-eval", "-eval_ro", "-script") == "OK"
+            assert node.call("ACL", "SETUSER", "trips", *lost) == "OK"
         assert client.call("EVALSHA", SHA, 1, cluster.key(1)) == 1
-        assert client.call("EVALSHA", SHA, 1, cluster.key(2)).code == "NOSCRIPT"
+        reply = client.call("EVALSHA", SHA, 1, cluster.key(2))
+        assert getattr(reply, "code", reply) == elsewhere
 
 
 def test_a_user_who_is_denied_a_call_by_hash_is_refused_at_every_shard(make_cluster):
@@ -248,7 +250,7 @@ def test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_i
         client.send(("FUNCTION", "LOAD", "REPLACE", code.format(2)))
         wait_until(lambda: second.call("FCALL", "f", 1, keys[1]) == 2, "the load at the second shard")
         keys.append(split_the_first_shard(cluster))
-        assert first.call("FCALL", "f", 1, keys[0]) == 1
+        assert first.call("FCALL", "f", 1, keys[0]) == gateway.call("FCALL", "f", 1, keys[2]) == 1
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == "lib"
         assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2, 2]
@@ -270,6 +272,10 @@ def test_a_function_reaches_a_new_shard_of_which_the_gateway_has_not_heard(netwo
         keys.append(split_the_first_shard(cluster))
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         drop_packets(*pushes)
+        wait_until(
+            lambda: "rejected_calls=0" not in first.info("commandstats")["cmdstat_function|load"],
+            "the first shard to get the load, and to refuse it for the slots that have left",
+        )
         gateway.resume()
         time.sleep(0.5)
         subprocess.run(["nft", "flush", "ruleset"], check=True)
