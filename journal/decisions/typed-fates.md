@@ -40,6 +40,20 @@ None of these was built.
 | A gateway asks the shard about the tokens of a transaction that it has refused | A first attempt would get its plain error, at the cost of a new question and its failures. The `INDOUBT` already ends with that error |
 | `INDOUBT` for the `EXEC` behind a redirected `ONCE` | Cluster clients follow the `MOVED` of a queued command, and expect `EXECABORT` behind it |
 
+## Refusals that come before the request
+
+A model tester then found three plain refusals that reached neither exit, and reading found a fourth.
+
+| Path | Fix |
+| --- | --- |
+| A full node wrote `ERR max number of clients reached` unasked, and 340 of 400 connections read it as the reply to their `ONCE` | No error is sent unasked. The connection closes |
+| The parser refused a long request before a login. Any limit of size can differ between two attempts | The parser looks at the first word, and adds the doubt unless that word has arrived and is not `ONCE` |
+| `MULTI` was refused, so its `EXEC` belonged to no transaction | Such an `EXEC` is in doubt behind a `ONCE` |
+| A primary of 0.3.1 stored a plain refusal for a gateway, and an upgraded node repeated it | `Attempt::replay` adds the doubt |
+
+The unasked error had two other options. To list it beside `MOVED` would have added a condition to the promise, for the storm of reconnections in which most repeats are sent. To send it inside `INDOUBT` would have been true, but redis-py knows that error by its exact words and treats it as a lost connection. It would have passed `INDOUBT` to the application as a command's error.
+A close is what that client made of the error anyway, and what a client with TLS already got. A request that the server reads still gets the error. The cost is that a plain write on a connection that is closed unread is now in doubt, and only the count of rejected connections says why.
+
 ## What it costs
 
 A first call now gets `INDOUBT` at a standby, during a restore or migration, before a login, and for a transaction that a gateway refuses by itself. A plain refusal of a `ONCE` takes one round.

@@ -18,12 +18,17 @@ void Attempt::look_for_tokens() {
     absent = tokens.hidden == 0 && std::ranges::all_of(tokens.keys, [&](const auto& token) {
                return is_absent(token.slot, token.key);
              });
+  } else if (request.command->has(kRunsTransaction)) {
+    has_once_ = session.stray_once;  // Its MULTI may have been refused.
+  } else if (request.command->has(kBeginsTransaction)) {
+    session.stray_once = false;
   } else if (is_once(*request.command) && request.fault == Prepared::Fault::kNone) {
     has_once_ = true;
     // A refusal must not show whether a key exists to a client that may not use it.
     const bool may_look = session.authenticated && executor.permits(session, request);
     absent = may_look && is_absent(*request.slot, request.args[1]);
     if (session.in_multi) session.transaction->tokens.add(*request.slot, request.args[1], may_look);
+    session.stray_once |= !session.in_multi;
   }
   if (has_once_ && !absent) fate_ = Fate::kUnknown;
 }
@@ -62,6 +67,20 @@ void Attempt::decline(const resp::Refusal& cause, std::size_t start) {
   resp::Writer reply(out, session.protocol);
   cause.reason == Reason::kWatchFailed&& fate_ == Fate::kNotRun ? reply.null_array()
                                                                 : reply.error(as_told(cause, fate_).text);
+}
+
+// A primary of 0.3.1 stored a transaction's refusal as it was, and added the doubt only to the copy that it
+// sent.
+void Attempt::replay(std::string_view stored) {
+  if (ends_transaction_ && fate_ == Fate::kUnknown && stored.starts_with('-')) {
+    const Reason reason = resp::reason_of(stored);
+    if (invites_repeat(reason) || is_kind_of(reason, Reason::kAborted)) {
+      const std::string_view error = stored.substr(1, stored.size() - 3);
+      return resp::Writer(out).error(resp::refused_repeat(resp::root_error(error)).text);
+    }
+  }
+  out.append(stored);
+  pass(Fate::kRan);
 }
 
 void Attempt::end_run(std::size_t start) {

@@ -28,6 +28,8 @@ class Attempt {
   void refuse(const resp::Refusal& cause, std::size_t start);
   // The request's handler has returned, and has written its reply since `start`, unless it has declined.
   void end_run(std::size_t start);
+  // For a gateway's request that has been answered before under its tag.
+  void replay(std::string_view stored);
   // The reply says nothing of earlier attempts, as QUEUED does not, or repeats what was said of them.
   void pass(resp::Fate fate) { fate_ = fate, has_once_ = false; }
 

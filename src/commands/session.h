@@ -83,6 +83,7 @@ struct Session {
   bool readonly = false;     // It sent READONLY, so a replica answers its reads.
   bool stale_reads = false;  // It sent STALEREADS, so a standby answers its reads.
   bool in_multi = false;
+  bool stray_once = false;   // Since its last MULTI, it has sent a ONCE that no transaction took.
   bool may_publish = true;   // False if its request was sent unaware that an earlier write was refused.
   bool patient = false;      // It is a gateway's link, and few of its requests are those of eager clients.
   bool gateway = false;      // It is a link of a gateway, which routes a transaction as a whole.

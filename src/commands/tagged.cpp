@@ -197,8 +197,7 @@ Outcome execute_tagged(Attempt& attempt) {
   parts.db.begin(request.slot.value_or(0), parts.now_ms);
   if (verdict == Verdict::kRepeat) {
     // It is stored anew, so that it leaves only once it is as safe as a write.
-    out.append(stored->bytes);
-    attempt.pass(resp::Fate::kRan);
+    attempt.replay(stored->bytes);
     executor.refused(session, request);
   } else if (is_shed(executor, session, request)) {
     attempt.decline(Reason::kOverloaded, out.size());

@@ -183,7 +183,7 @@ void run_queued(Call& call, const Transaction& transaction) {
 }
 
 void exec(Call& call) {
-  if (!call.session.in_multi) return call.fail("ERR EXEC without MULTI");
+  if (!call.session.in_multi) return call.executor.parts().decline(resp::plain_error("EXEC without MULTI"));
   const auto mode = [&] { return std::pair(call.session.protocol, call.session.subscription_counts()); };
   const auto before = mode();
   run_queued(call, *call.session.transaction);

@@ -12,8 +12,6 @@
 
 namespace quorate::resp {
 
-inline constexpr std::string_view kNoSeat = text_of(Reason::kNoSeat);
-
 struct Error {
   Reason reason = Reason::kOther;
   // What stands for the {} of the reason's text, from the first to the last. If the text is not the table's,

@@ -72,7 +72,7 @@ enum class Reason : std::uint8_t {
   kEvalDenied,
   kEvalRoDenied,
   kDiscarded,
-  kNoSeat,  // It comes in place of any reply, and the server hangs up.
+  kNoSeat,  // The server then hangs up.
   kAskAgain,
   kSuperseded,
   kMigrating,

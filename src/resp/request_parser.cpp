@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cctype>
 #include <charconv>
 
 #include "base/bytes.h"
+#include "resp/errors.h"
 
 namespace quorate::resp {
 namespace {
@@ -17,6 +19,22 @@ constexpr std::ptrdiff_t kMaxLengthDigits = 18;
 
 Status malformed(Request& request, std::string_view why) {
   request.error = fmt::format("ERR Protocol error: {}", why);
+  return Status::kMalformed;
+}
+
+// True also if the command's name has yet to arrive.
+bool may_be_once(std::string_view input) {
+  for (int lines = input.starts_with('*') ? 2 : 0; lines > 0 && !input.empty(); --lines)
+    input.remove_prefix(std::min(input.find('\n'), input.size() - 1) + 1);
+  input.remove_prefix(std::min(input.find_first_not_of(" \t\"'"), input.size()));
+  const auto lower = [](unsigned char letter) { return std::tolower(letter); };
+  return std::ranges::equal(input.substr(0, 4), std::string_view("once").substr(0, input.size()), {}, lower);
+}
+
+// Limits differ between servers and logins, so an earlier attempt with the same words may have run (S23).
+Status too_large(Request& request, std::string_view input, std::string_view why) {
+  malformed(request, why);
+  if (may_be_once(input)) request.error = refused_repeat(request.error).text;
   return Status::kMalformed;
 }
 
@@ -38,7 +56,7 @@ Status parse_inline(std::string_view input, const RequestLimits& limits, Request
   const std::size_t end = input.substr(0, limits.inline_bytes).find('\n');
   if (end == std::string_view::npos) {
     return input.size() < limits.inline_bytes ? Status::kIncomplete
-                                              : malformed(request, "too big inline request");
+                                              : too_large(request, input, "too big inline request");
   }
   if (!split_words(input.substr(0, end), request.unquoted, request.args)) {
     return malformed(request, "unbalanced quotes in request");
@@ -124,9 +142,11 @@ Status RequestParser::parse_array(std::string_view input, const RequestLimits& l
     const Status status = read_length(at, end, missing);
     if (status == Status::kIncomplete) return status;
     if (null) missing = 0;
-    if (status == Status::kMalformed || missing > limits.arguments) {
-      const bool stranger = status == Status::kComplete && limits.arguments == kStrangerLimits.arguments;
-      return malformed(request, stranger ? "unauthenticated multibulk length" : "invalid multibulk length");
+    if (status == Status::kMalformed) return malformed(request, "invalid multibulk length");
+    if (missing > limits.arguments) {
+      const bool stranger = limits.arguments == kStrangerLimits.arguments;
+      return too_large(request, input,
+                       stranger ? "unauthenticated multibulk length" : "invalid multibulk length");
     }
   }
   for (; missing > 0 && at != end; --missing) {
@@ -135,12 +155,13 @@ Status RequestParser::parse_array(std::string_view input, const RequestLimits& l
     std::size_t length = 0;
     const Status status = read_length(text, end, length);
     if (status == Status::kIncomplete) break;
-    if (status == Status::kMalformed || length > limits.argument_bytes) {
-      const bool stranger = status == Status::kComplete && limits.arguments == kStrangerLimits.arguments;
-      return malformed(request, stranger ? "unauthenticated bulk length" : "invalid bulk length");
+    if (status == Status::kMalformed) return malformed(request, "invalid bulk length");
+    if (length > limits.argument_bytes) {
+      const bool stranger = limits.arguments == kStrangerLimits.arguments;
+      return too_large(request, input, stranger ? "unauthenticated bulk length" : "invalid bulk length");
     }
     const std::size_t through = (text - begin) + length + 2;
-    if (through > limits.request_bytes) return malformed(request, "too big request");
+    if (through > limits.request_bytes) return too_large(request, input, "too big request");
     if (through > input.size()) {
       wanted_ = through;
       break;

@@ -118,7 +118,7 @@ def test_limits_give_errors_and_lose_nothing(make_node):
         wait_until(lambda: client.call("SET", "k", "v") == "OK", "room for a write")
 
     crowd = [node.connect() for _ in range(21)]
-    assert crowd[-1].read() == "ERR max number of clients reached"
+    assert crowd[-1].call("GET", "k") == "ERR max number of clients reached"
     assert crowd[0].call("PING") == "PONG"
     for client in crowd:
         client.close()

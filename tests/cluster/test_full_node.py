@@ -30,7 +30,7 @@ def test_a_full_node_keeps_connections_for_health_checks_and_tools(make_cluster)
                 "status to name the limit",
             )
             assert node.call("SET", "k", 1) == FULL
-            assert {client.read() for client in crowd} == {FULL}
+            assert {client.socket.recv(1) for client in crowd} == {b""}
             assert operator.call("CONFIG", "SET", "maxclients", 20) == "OK"
         assert node.call("SET", "k", 1) == "OK" and seated[0].call("GET", "k") == "1"
 

@@ -288,7 +288,7 @@ def test_clients_that_do_not_read_are_closed_and_the_others_go_on(cluster):
     wait_until(lambda: gateway.metric("memory_clients_bytes") < 1_000_000, "their memory to be free")
     assert all(node.info()["evicted_clients"] == "0" for node in cluster.nodes)
     crowd = [gateway.connect() for _ in range(21)]
-    assert "max number of clients" in crowd[-1].read()
+    assert "max number of clients" in crowd[-1].call("PING")
 
 
 def test_a_pipeline_of_large_replies_goes_at_its_readers_pace(cluster):
@@ -362,7 +362,7 @@ def test_a_full_gateway_turns_clients_away_and_still_answers_health_checks(clust
         silent = [stack.enter_context(gateway.connect()) for _ in range(40)]
         assert gateway.metric("clients") == 2
         assert "max number of clients" in stack.enter_context(gateway.connect()).call("PING")
-        assert all("max number of clients" in client.read() for client in silent)
+        assert {client.socket.recv(1) for client in silent} == {b""}
 
 
 def test_the_first_command_for_every_shard_waits_for_the_map(make_cluster):

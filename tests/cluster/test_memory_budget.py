@@ -85,7 +85,7 @@ def test_a_gateway_tries_no_more_clients_than_its_memory_holds(make_cluster):
         clients = [stack.enter_context(gateway.connect()) for _ in range(300)]
         clients[-1].call("PING")  # Whatever the answer, all have been accepted by then.
         assert select.select([clients[50].socket], [], [], 0)[0]
-        assert clients[50].read() == "ERR max number of clients reached"
+        assert clients[50].socket.recv(1) == b""
 
 
 @pytest.mark.parametrize("through", ["node", "gateway"])

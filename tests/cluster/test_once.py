@@ -1,15 +1,19 @@
 """A write that is sent again under ONCE takes effect once, whatever happened to its first reply."""
 
+import contextlib
+import select
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import Connection, wait_until
 from pairs import attach
 from test_refusals import fill, send_whole
 from test_revocation import tag
+from test_upgrade import NEW, install
+from test_upgrade_of_a_pair import old_nodes
 
 FARE_HOLD = Path(__file__).parents[2] / "examples" / "fare_hold.py"
 
@@ -248,3 +252,66 @@ def test_a_repeat_whose_login_has_lapsed_is_in_doubt_at_a_gateway(make_cluster):
         assert node.call("ACL", "SETUSER", "app", ">new", "<old") == "OK"
         reply = client.call(*charge)
     assert reply == 2_000_000 or reply.startswith("INDOUBT It may have run before")
+
+
+@pytest.mark.parametrize("direct", [True, False])
+def test_a_full_server_answers_no_repeat_that_it_has_not_read(make_cluster, direct):
+    cluster = make_cluster(shards=1, replicas=0, maxclients=20)
+    charge = ("ONCE", "{a}token", 600_000, "INCR", "{a}n")
+    assert cluster.call(*charge) == 1
+    server = cluster.primary() if direct else cluster.add_gateway(maxclients=20)
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(server.connect()) for _ in range(100)]
+        assert select.select([crowd[-1].socket], [], [], 30)[0]  # Every trial has ended.
+        replies = set()
+        for client in crowd:
+            try:
+                replies.add(client.call(*charge))
+            except ConnectionError:
+                replies.add("closed")
+        assert replies == {1, "closed"}
+        reply = server.call(*charge)
+        assert reply == 1 or reply.code == "INDOUBT"
+
+
+@pytest.mark.parametrize("direct", [True, False])
+def test_a_repeat_is_in_doubt_before_a_login(make_cluster, direct):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, once = cluster.primary(), ("ONCE", "{a}token", 600_000, "RPUSH", "{a}list")
+    transaction = [("MULTI",), (*once, 1), ("EXEC",)]
+    login = ("AUTH", "a-long-enough-password")
+    assert node.call("ACL", "SETUSER", "default", "resetpass", f">{login[1]}") == "OK"
+    server = node if direct else cluster.add_gateway()
+
+    def last_reply(*requests):
+        with Connection(server.host, server.port) as client:
+            return client.pipeline(requests)[-1]
+
+    assert last_reply(login, *transaction) == [1]
+    for requests, cause in [
+        ([(*once, *range(12))], "unauthenticated multibulk length"),
+        ([(*once, "x" * 17_000)], "unauthenticated bulk length"),
+        ([(*once, *["x" * 16_000] * 5)], "too big request"),
+        (transaction, "NOAUTH"),
+        ([*transaction[:2], login, transaction[2]], "EXEC without MULTI"),
+    ]:
+        reply = last_reply(*requests)
+        assert reply.code == "INDOUBT" and cause in reply
+    assert last_reply(*transaction, ("MULTI",), ("INCR", "a"), ("EXEC",)).code == "NOAUTH"
+
+
+def test_a_stored_refusal_of_a_repeat_stays_in_doubt_across_an_upgrade(make_cluster):
+    cluster = old_nodes(make_cluster)
+    node, charge = cluster.primary(), ("ONCE", "{a}token", 600_000, "INCR", "{a}n")
+    assert node.call(*charge) == 1
+    run = ("TAGGED", tag(1, "a"), "EXEC")
+
+    def send(*queued):
+        with node.connect() as link:
+            link.call("GATEWAY", "HELLO", "test", "LEVEL", 4)
+            return link.pipeline([("MULTI",), *queued, run])[-1]
+
+    first = send(charge, ("SET", "{a}x"))
+    assert first[0].code == "INDOUBT"
+    install(cluster, node, NEW)
+    assert send(charge) == first  # Without the malformed command, only the stored reply can be an error.

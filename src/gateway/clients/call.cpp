@@ -172,7 +172,7 @@ bool Call::await_verdict(std::string_view user, std::string_view password) {
 bool Call::admits(const Login& login) const {
   if (!login.accepted()) return fail(login.refusal), false;
   if (!client.endpoints.remote || !(login.user.empty() || login.needs_no_password))
-    return client.clients.claim_share(client, login) || (fail(kFull), false);
+    return client.clients.claim_share(client, login) || (refuse(resp::Reason::kNoSeat), false);
   parts.dialler.warn_seldom(
       fmt::format("Refused the client at {}, since the cluster demands no password", client.endpoints.peer));
   fail(

@@ -190,6 +190,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   Wait wait = Wait::kNone;
   bool listed = false;       // For a look in the next turn.
   bool closing = false;      // It is closed once it has its replies.
+  bool stray_once = false;   // Since its last MULTI, it has sent a ONCE that no transaction took.
   bool input_ended = false;  // It is closing once it has no whole request left.
   bool hung_up = false;      // It has ended its input with requests unanswered, and may have left.
   bool closed = false;

@@ -38,11 +38,13 @@ void refuse_unadmitted(Call& call, const resp::Refusal& cause) {
 
 // A ONCE whose keys are in several slots has the same fault at every attempt, so it cannot have run.
 void note_once(Call& call) {
-  Client::Transaction* const transaction = call.client.transaction.get();
+  Client& client = call.client;
   const bool is_once = call.command.keys.inner_at != 0 && !call.cross_slot;
-  if (transaction != nullptr) transaction->has_once |= is_once;
-  call.has_once = is_once || (transaction != nullptr && transaction->has_once &&
-                              call.command.has(commands::kRunsTransaction));
+  if (call.command.has(commands::kBeginsTransaction)) client.stray_once = false;
+  // An EXEC with no transaction may be that of one whose MULTI was refused.
+  bool& has_sent_once = client.transaction ? client.transaction->has_once : client.stray_once;
+  has_sent_once |= is_once;
+  call.has_once = is_once || (has_sent_once && call.command.has(commands::kRunsTransaction));
 }
 
 }  // namespace

@@ -40,9 +40,9 @@ void Clients::uncount(Client& client) {
   std::exchange(client.admitted, false) ? void(--open_) : void(std::erase(on_trial_, &client));
 }
 
+// It gets no error. The client would take one for the reply to its next request, which may be a repeat (S23).
 void Clients::end_trial(Client& client) {
   ++parts_.dialler.stats.rejected;
-  if (client.socket != nullptr) std::exchange(client.socket, nullptr)->turn_away();
   close(client);
 }
 

@@ -34,8 +34,6 @@ class SocketUser {
   ~SocketUser() = default;
 };
 
-inline constexpr std::string_view kFull = resp::kNoSeat;
-
 // The host owns it. It must not be used after drop(), finish() or on_broken(), and no callback follows those.
 class Socket {
  public:
@@ -77,8 +75,6 @@ class Socket {
 
   virtual void finish() = 0;  // Closes it once the output has gone.
   virtual void drop() = 0;    // Closes it now.
-  // The same, but first tells the client that the gateway is full, if that can be done at once.
-  virtual void turn_away() { drop(); }
 
  protected:
   ~Socket() = default;

@@ -1,8 +1,5 @@
 #include "gateway/server/sockets.h"
 
-#include <fmt/core.h>
-#include <sys/socket.h>
-
 #include <cstring>
 
 #include "gateway/server/outbox.h"
@@ -63,11 +60,6 @@ class Sockets::Connection final : public Socket, public net::Stream {
     close();
     outbox_ = {};
     move_to(sockets_.closed_);
-  }
-  void turn_away() override {
-    const std::string error = fmt::format("-{}\r\n", kFull);
-    if (!secure && unsent() == 0) ::send(fd(), error.data(), error.size(), MSG_NOSIGNAL);
-    drop();
   }
 
   using Stream::received;

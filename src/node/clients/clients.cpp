@@ -1,7 +1,5 @@
 #include "node/clients/clients.h"
 
-#include <sys/socket.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -54,14 +52,9 @@ Connection* Clients::longest_on_trial() const {
   return found == past_limit_.end() ? nullptr : *found;
 }
 
-void Clients::turn_away(int socket, bool silently) {
-  ++stats_.connections_rejected;
-  const std::string error = fmt::format("-{}\r\n", kFull);
-  if (!silently) ::send(socket, error.data(), error.size(), MSG_NOSIGNAL);
-}
-
+// It gets no error. The client would take one for the reply to its next request, which may be a repeat (S23).
 void Clients::end_trial(Connection& client) {
-  if (!client.ending()) turn_away(client.fd(), settings_.tls_for_clients() || client.unsent() > 0);
+  if (!client.ending()) ++stats_.connections_rejected;
   drop(client);
 }
 

@@ -18,8 +18,6 @@ namespace quorate::node {
 
 class Clients {
  public:
-  static constexpr std::string_view kFull = resp::kNoSeat;
-
   using ById = absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>>;
 
   Clients(commands::Executor& executor, const Settings& settings, Stats& stats);
@@ -33,8 +31,6 @@ class Clients {
   // keys.
   bool may_run(Connection& client, const commands::Prepared* request);
   bool admit_to_reserve(Connection& client);  // For one on trial. False if none is left.
-  // Counts a connection that is about to be closed because the node is full, and tells it so.
-  void turn_away(int socket, bool silently);
   const ById& all() const { return open_; }
 
   // Closes the socket at once. The connection lasts until a later tick, so this is safe inside the executor.

@@ -15,7 +15,7 @@ using ::testing::ElementsAreArray;
 std::string error_of(std::string_view input, const RequestLimits& limits = {}) {
   Request request;
   EXPECT_EQ(RequestParser().parse(input, limits, request), Status::kMalformed) << input;
-  return request.error.substr(request.error.find(": ") + 2);
+  return request.error.substr(request.error.find("error: ") + 7);
 }
 
 TEST(RequestParser, TakesOneRequestOfAPipeline) {
@@ -75,6 +75,19 @@ TEST(RequestParser, NamesWhatIsWrong) {
   EXPECT_EQ(error_of("*2\r\n$5\r\nhello\r\n$9\r\n", {.request_bytes = 20}), "too big request");
   EXPECT_EQ(error_of("*11\r\n", kStrangerLimits), "unauthenticated multibulk length");
   EXPECT_EQ(error_of("*1\r\n$20000\r\n", kStrangerLimits), "unauthenticated bulk length");
+}
+
+TEST(RequestParser, LeavesARequestInDoubtThatIsTooLargeAndMayBeAOnce) {
+  const auto is_in_doubt = [](std::string_view input) {
+    Request request;
+    EXPECT_EQ(RequestParser().parse(input, kStrangerLimits, request), Status::kMalformed) << input;
+    return request.error.starts_with("INDOUBT");
+  };
+  const std::string_view once = "*11\r\n$4\r\nOnce\r\n$1\r\n";
+  for (std::size_t size = 5; size <= once.size(); ++size) EXPECT_TRUE(is_in_doubt(once.substr(0, size)));
+  EXPECT_TRUE(is_in_doubt(" once " + std::string(20000, 'a')));
+  EXPECT_FALSE(is_in_doubt("*11\r\n$4\r\nH"));
+  EXPECT_FALSE(is_in_doubt("*2\r\n$4\r\nONCE\r\n$x\r\n"));
 }
 
 }  // namespace
