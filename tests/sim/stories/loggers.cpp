@@ -721,20 +721,28 @@ void a_primary_is_lost_during_an_image() {
 }
 
 void a_primary_restarts_during_an_image() {
-  MidImage story;
-  story.kill(story.last);
-  story.start(story.last);
-  story.run_for(5s);
-  story.await_logger();
-  const std::size_t acknowledged = story.history.length(story.key_of(0));
-  story.read(story.last, 0);
-  const std::size_t shown = story.history.length(story.key_of(0));
-  ASSERT_GT(shown, acknowledged);
-  story.lose_every_full_copy(true);
-  story.begin_recovery();
-  story.demand_logged_writes();
-  if (story.process(story.primary(0))->data().lists().read(story.key_of(0)).length < shown)
-    throw Violation{"an acknowledged write was lost", "a repeat would have got its reply"};
+  for (const unsigned rounds : {0, 1, 2}) {
+    MidImage story;
+    // The log's commit mark lags by a round or two. Once it has passed the write, only marks name the key.
+    for (unsigned left = rounds; left > 0; --left) {
+      const replication::ShardCopy& replica = story.process(story.last)->data().replica();
+      const Offset end = replica.end().offset;
+      ASSERT_TRUE(story.run_until([&] { return replica.committed() > end; }, 1s, 10us));
+    }
+    story.kill(story.last);
+    story.start(story.last);
+    story.run_for(5s);
+    story.await_logger();
+    const std::size_t acknowledged = story.history.length(story.key_of(0));
+    story.read(story.last, 0);
+    const std::size_t shown = story.history.length(story.key_of(0));
+    ASSERT_GT(shown, acknowledged);
+    story.lose_every_full_copy(true);
+    story.begin_recovery();
+    story.demand_logged_writes();
+    if (story.process(story.primary(0))->data().lists().read(story.key_of(0)).length < shown)
+      throw Violation{"an acknowledged write was lost", "a repeat would have got its reply"};
+  }
 }
 
 void a_recovered_primary_loses_power_as_it_lays_a_tail() {
