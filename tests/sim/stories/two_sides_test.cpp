@@ -153,6 +153,24 @@ STORY(TwoSides, AnOperatorGoesBackToASideOfWhichOneNodeWasBarred) {
   EXPECT_THAT(ask(story, kept[0], "STATUS").text, HasSubstr("without this node"));
 }
 
+void restart_the_side_that_was_left_out(const cluster::Options& settings) {
+  Story story({.shards = 5, .spares = 3, .racks = 5, .cluster = settings});
+  const Nodes kept = recover_falsely(story, [](NodeNumber) { return true; }), away = story.all_but(kept);
+  story.network.impair(kept, away, {});
+  story.lose(away, Loss::kKill);
+  for (const NodeNumber node : away) story.start(node);
+  const auto leads = [&](NodeNumber node) { return story.process(node)->data().replica().leading(); };
+  if (story.run_until([&] { return std::ranges::any_of(away, leads); }, settings.restart_wait + 10s))
+    throw Violation{kTwoSides, "a barred node leads"};
+  expect_one_side(story);
+  for (const NodeNumber node : away)
+    EXPECT_THAT(ask(story, node, "STATUS").text, HasSubstr("without this node"));
+}
+
+STORY(TwoSides, TheSideThatWasLeftOutStaysBarredAfterARestartOnTheDefaults) {
+  restart_the_side_that_was_left_out({});
+}
+
 }  // namespace
 
 void a_cut_off_rack_is_told_to_recover() {
@@ -195,18 +213,7 @@ void a_silent_primary_drops_a_copy_as_that_is_told_to_recover() {
 
 void the_side_that_was_left_out_restarts_alone() {
   // By default that side would also wait for the silent rack, whether or not it remembered its bar.
-  Story story({.shards = 5,
-               .spares = 3,
-               .racks = 5,
-               .cluster = {.restart_wait = 1s, .restart_without_silent = true}});
-  const Nodes kept = recover_falsely(story, [](NodeNumber) { return true; }), away = story.all_but(kept);
-  story.network.impair(kept, away, {});
-  story.lose(away, Loss::kKill);
-  for (const NodeNumber node : away) story.start(node);
-  story.run_for(10s);
-  for (const NodeNumber node : away) {
-    if (story.process(node)->data().replica().leading()) throw Violation{kTwoSides, "a barred node leads"};
-  }
+  restart_the_side_that_was_left_out({.restart_wait = 1s, .restart_without_silent = true});
 }
 
 void a_side_is_recovered_twice_and_reboots_before_another_is_recovered() {
