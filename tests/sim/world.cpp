@@ -133,6 +133,7 @@ Cores& World::share_cores(const Nodes& nodes, unsigned count) {
 void World::end_process(Machine& machine) {
   if (machine.process == nullptr) return;
   machine.past_runs.push_back(machine.process->agent().map().node(machine.folder.id)->run);
+  ended_at_[machine.past_runs.back()] = stage.now();
   const std::optional<std::string>& votes = machine.folder.agent_files.table;
   const auto file = votes ? from_stored<cluster::TableFile>(*votes) : std::nullopt;
   if (file && file->table.seal.driver == machine.past_runs.back()) driver_died_in_ = file->table.roll;

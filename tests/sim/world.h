@@ -102,6 +102,13 @@ class World {
   const std::pair<Instant, std::string>& last_event() const { return last_event_; }
   std::uint64_t bus_bytes_sent(NodeNumber node) const { return bus_bytes_[node]; }
 
+  // Around each random fault that can keep a running node from being heard.
+  void begin_hiding() { ++hiding_faults_; }
+  void end_hiding() {
+    --hiding_faults_;
+    hiding_ended_ = stage.now();
+  }
+
   // ---- For processes ----
 
   std::vector<Address> seeds_of(NodeNumber node) const;
@@ -129,7 +136,6 @@ class World {
   void check_copies_had(WriteId write, const replication::View& view);
 
   const Plan plan;
-  bool may_hide_nodes = false;  // Its random faults can keep a running node from being heard.
   Stage stage;
   Network network;
   History history;
@@ -138,6 +144,7 @@ class World {
  private:
   void check_copies_hold(ShardId shard);
   void check_nothing_is_forgotten(const cluster::Roll& roll);
+  bool was_hiding_since_restart(const cluster::Roll& roll) const;
   bool is_witnessed(const Machine& machine) const;
   void new_folder(Machine& machine);
   void end_process(Machine& machine);
@@ -151,6 +158,9 @@ class World {
   std::map<std::string, unsigned> events_;
   std::pair<Instant, std::string> last_event_;
   std::map<Tenure, Offset> answered_;
+  std::map<RunId, Instant> ended_at_;
+  unsigned hiding_faults_ = 0;  // In force now.
+  Instant hiding_ended_{};
   std::uint64_t driver_died_in_ = 0;  // The last roll whose renewal lost its driver.
   std::set<Epoch> forgotten_;         // Chosen records that some later roll has lacked.
   std::unordered_map<WriteId, Origin> origins_;

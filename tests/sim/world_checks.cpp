@@ -48,14 +48,21 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
   check_nothing_is_forgotten(roll);
   // A cold renewal lets shards wait for an operator, so it needs a cause. A running copy that cannot be heard
   // is one, and so is a driver that died amid a renewal (R1).
-  if (may_hide_nodes) return;
   const auto has_receipt = [&](const cluster::Seat& seat) {
     return machines_[number_of(seat.node)].has_receipt_of(seat.run);
   };
   const cluster::Roll* before = records.before_cold_renewal(map);
-  if (before != nullptr && before->number != driver_died_in_ &&
+  if (before != nullptr && before->number != driver_died_in_ && !was_hiding_since_restart(*before) &&
       std::ranges::all_of(before->seats, has_receipt) && each_shard_runs())
     stage.violate("a renewal is cold though every seat has its receipt", fmt::format("roll {}", roll.number));
+}
+
+// The restart begins when the first of the roll's voters ends.
+bool World::was_hiding_since_restart(const cluster::Roll& roll) const {
+  return hiding_faults_ > 0 || std::ranges::any_of(roll.seats, [&](const cluster::Seat& seat) {
+           const auto ended = ended_at_.find(seat.run);
+           return ended != ended_at_.end() && ended->second < hiding_ended_;
+         });
 }
 
 bool World::each_shard_runs() const {

@@ -34,6 +34,8 @@ class Faults {
   Nodes draw_victims();
   ShardId any_shard();
   void undo_after(Duration delay, Task undo);
+  // The same, for a fault that can keep a running node from being heard.
+  void hide_for(Duration delay, Task undo);
   void restart_after(NodeNumber node, Duration delay);
   void start_once_stopped(NodeNumber node);
   void back_up(NodeNumber node);

@@ -19,7 +19,7 @@ void Faults::partition(const Nodes& victims, Duration lasting) {
                seconds(lasting));
   const auto id = direction == 0 ? world_.network.impair(others, victims, cut, true)
                                  : world_.network.impair(victims, others, cut, direction == 1);
-  undo_after(lasting, [this, id] { world_.network.mend(id); });
+  hide_for(lasting, [this, id] { world_.network.mend(id); });
 }
 
 void Faults::degrade_network(const Nodes& victims, Duration lasting) {
@@ -30,7 +30,7 @@ void Faults::degrade_network(const Nodes& victims, Duration lasting) {
   const Nodes affected = stage_.random.chance(0.5) ? victims : world_.all();
   note("lose, repeat and delay the packets of", affected, 2 * lasting);
   const auto id = world_.network.impair(affected, world_.all(), harm);
-  undo_after(2 * lasting, [this, id] { world_.network.mend(id); });
+  hide_for(2 * lasting, [this, id] { world_.network.mend(id); });
 }
 
 // Holding up one step of a protocol keeps its rivals and its other steps racing for far longer.
@@ -81,7 +81,7 @@ void Faults::censor(const Nodes& victims, Duration lasting) {
   const Nodes affected = stage_.random.chance(0.4) ? victims : world_.all();
   note((what + " for").c_str(), affected, 3 * lasting);
   const auto id = world_.network.impair(affected, world_.all(), harm);
-  undo_after(3 * lasting, [this, id] { world_.network.mend(id); });
+  hide_for(3 * lasting, [this, id] { world_.network.mend(id); });
 }
 
 void Faults::reset_links(const Nodes& victims, Duration /*lasting*/) {
@@ -101,7 +101,7 @@ void Faults::congest(const Nodes& /*victims*/, Duration lasting) {
   stage_.trace(Detail::kSteps, kNobody, "* limit hosts to {} packets a second, {} queued, for {:.3f} s",
                capacity.packets_per_second, capacity.queue, seconds(2 * lasting));
   world_.network.limit(capacity);
-  undo_after(2 * lasting, [this] { world_.network.limit({}); });
+  hide_for(2 * lasting, [this] { world_.network.limit({}); });
 }
 
 }  // namespace quorate::sim

@@ -101,7 +101,7 @@ void Faults::pause(const Nodes& victims, Duration lasting) {
   note(kNames[static_cast<int>(part)], victims, lasting);
   for_processes(victims, [&](Process& process) {
     process.pause(part);
-    undo_after(lasting, [&process, part] { process.resume(part); });
+    hide_for(lasting, [&process, part] { process.resume(part); });
   });
 }
 

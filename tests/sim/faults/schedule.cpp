@@ -61,8 +61,6 @@ Faults::Faults(World& world)
     }
   }
   if (!world.plan.faults.weights.empty()) plan_ = world.plan.faults;
-  for (const char* name : {"pause", "partition", "censor", "congest", "degrade_network"})
-    world.may_hide_nodes |= plan_.weights.contains(name);
   auto unknown = plan_.weights;
   for (const Kind& kind : kAll) {
     if (const auto weight = unknown.extract(kind.name)) kinds_.insert(kinds_.end(), weight.mapped(), kind);
@@ -136,6 +134,14 @@ void Faults::undo_after(Duration delay, Task undo) {
   undos_[++last_undo_] = std::move(undo);
   stage_.after(delay, [this, id = last_undo_] {
     if (auto due = undos_.extract(id)) due.mapped()();
+  });
+}
+
+void Faults::hide_for(Duration delay, Task undo) {
+  world_.begin_hiding();
+  undo_after(delay, [this, undo = std::move(undo)] {
+    undo();
+    world_.end_hiding();
   });
 }
 
