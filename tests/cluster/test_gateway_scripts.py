@@ -242,15 +242,17 @@ def test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_i
         cluster.primary(0),
         cluster.primary(1),
     )
+    (spare,) = (node for node in cluster.nodes if node not in (first, second))
     keys = [key_in([[0, 99]]), key_in([[8192, 8291]])]
     code = "#!lua name=lib\nredis.register_function('f', function() return {} end) --" + "x" * 1500
     with gateway.connect(60) as client:
         assert client.call("FUNCTION", "LOAD", code.format(1)) == "lib"
-        drop_packets(f"tcp dport {first.port} ip length > 1000")
+        # A gateway that tries again amid the moves would otherwise bring the load to the new shard.
+        drop_packets(*(f"tcp dport {node.port} ip length > 1000" for node in (first, spare)))
         client.send(("FUNCTION", "LOAD", "REPLACE", code.format(2)))
         wait_until(lambda: second.call("FCALL", "f", 1, keys[1]) == 2, "the load at the second shard")
         keys.append(split_the_first_shard(cluster))
-        assert first.call("FCALL", "f", 1, keys[0]) == gateway.call("FCALL", "f", 1, keys[2]) == 1
+        assert first.call("FCALL", "f", 1, keys[0]) == spare.call("FCALL", "f", 1, keys[2]) == 1
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == "lib"
         assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2, 2]
