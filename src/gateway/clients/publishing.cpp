@@ -56,7 +56,8 @@ bool Call::may_publish(Publishes publishes, Command::Route route) {
   const bool follows =
       client.sole_slot == slot && (client.only_publishing || publishes == Publishes::kPerhaps);
   const bool waits = !follows && !await_quiet();
-  client.held_back = waits ? std::optional(slot) : std::nullopt;
+  // A plain PUBLISH hides the requests behind it, which may be for any shard. So it counts as having no key.
+  client.held_back = waits ? std::optional(route == Command::kByHub ? kNoSlot : slot) : std::nullopt;
   if (waits) return false;
   if (publishes == Publishes::kPerhaps || only_if_repeat || !client.is_behind_refusal() ||
       !client.refusals().follows_refused_write(client.position))
