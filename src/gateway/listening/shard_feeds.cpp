@@ -41,7 +41,8 @@ void ShardFeeds::tick(Instant now) {
   }
   for (const std::string& name : std::exchange(unsettled_, {})) {
     Channel& channel = channels_.at(name);
-    if (channel.former != nullptr && channel.former->is_silent(now, kFeedPatience)) miss(name, channel);
+    const auto is_silent = [&](const Former& former) { return former.feed->is_silent(now, kFeedPatience); };
+    if (std::ranges::any_of(channel.formers, is_silent)) miss(name, channel);
     place(name, channel, now);
   }
   if (now < retire_at_) return;
@@ -64,7 +65,7 @@ void ShardFeeds::place(const std::string& name, Channel& channel, Instant now) {
     channel.deaf_since = deaf ? std::min(channel.deaf_since, now) : kNever;
     if (now - Link::kLongestSilence >= channel.deaf_since) miss(name, channel);
   }
-  if (!channel.confirmed || channel.former != nullptr) unsettled_.insert(name);
+  if (!channel.confirmed || !channel.formers.empty()) unsettled_.insert(name);
 }
 
 void ShardFeeds::subscribe(const std::string& name, Channel& channel, const Shard& shard) {
@@ -122,16 +123,12 @@ void ShardFeeds::share(const std::string& name, Channel& channel) {
 // The answer comes behind the former primary's last messages.
 void ShardFeeds::leave(const std::string& name, Channel& channel) {
   Feed* const former = channel.feed;
-  if (channel.confirmed) {
-    if (channel.former != nullptr) miss(name, channel);
-    channel.former = channel.established ? former : nullptr;
-    channel.moved_on = false;
-  }
+  if (channel.confirmed) channel.formers.push_back({former});
   former->ask({"GATEWAY", "SHARE", name, "0"},
               [this, name, former, confirmed = channel.confirmed](auto /*reply*/) {
                 const auto same = channels_.find(name);
-                if (confirmed && same != channels_.end() && same->second.former == former)
-                  same->second.former = nullptr;
+                if (!confirmed || same == channels_.end()) return;
+                std::erase_if(same->second.formers, [&](const Former& each) { return each.feed == former; });
               });
   detach(name, channel);
 }
@@ -154,7 +151,7 @@ void ShardFeeds::await_at(Channel& channel, std::optional<Address> node) {
 void ShardFeeds::miss(const std::string& name, Channel& channel) {
   parts_.topics.miss({ChannelKind::kShard, name});
   channel.established = channel.confirmed;
-  channel.former = nullptr;
+  channel.formers.clear();
   channel.deaf_since = kNever;
 }
 
@@ -172,17 +169,19 @@ void ShardFeeds::on_push(Feed& feed, const Feed::Push& push) {
     parts_.directory.refresh();
     detach(name, channel);
   }
-  if (push.words[0] != "smessage" || (!is_current && channel.former != &feed)) return;
-  // A former primary's messages must not follow the new one's.
-  if (!is_current && channel.moved_on) return miss(name, channel);
-  channel.moved_on = is_current;
+  const auto former = std::ranges::find(channel.formers, &feed, &Former::feed);
+  if (push.words[0] != "smessage" || (!is_current && former == channel.formers.end())) return;
+  // A former primary's messages must not follow a later one's.
+  if (!is_current && former->overtaken) return miss(name, channel);
+  std::for_each(channel.formers.begin(), former, [](Former& earlier) { earlier.overtaken = true; });
   parts_.topics.deliver({ChannelKind::kShard, name}, name, push.words[2], channel.shared);
 }
 
 // No other node has the messages that a primary had confirmed and not yet sent.
 void ShardFeeds::on_lost(Feed& feed, std::optional<std::string_view> denial) {
   for (auto& [name, channel] : channels_) {
-    const bool has_gap = channel.former == &feed || (channel.feed == &feed && channel.confirmed);
+    const bool has_gap = std::ranges::count(channel.formers, &feed, &Former::feed) > 0 ||
+                         (channel.feed == &feed && channel.confirmed);
     if (channel.feed == &feed && denial) parts_.topics.refuse({ChannelKind::kShard, name}, *denial);
     if (channel.feed == &feed) detach(name, channel);
     if (has_gap) miss(name, channel);
@@ -194,7 +193,10 @@ void ShardFeeds::on_lost(Feed& feed, std::optional<std::string_view> denial) {
 
 void ShardFeeds::retire_unused() {
   std::set<const Feed*> used;
-  for (const auto& [name, channel] : channels_) used.insert({channel.feed, channel.former});
+  for (const auto& [name, channel] : channels_) {
+    used.insert(channel.feed);
+    for (const Former& former : channel.formers) used.insert(former.feed);
+  }
   for (auto& [address, node] : nodes_) {
     if (node.feed && !used.contains(node.feed.get()) && !node.feed->owes_answers())
       parts_.dialler.retire(std::move(node.feed));

@@ -20,15 +20,19 @@ class ShardFeeds final : Feed::User {
   void tick(Instant now);
 
  private:
+  // A former primary's feed, which may still bring messages.
+  struct Former {
+    Feed* feed;
+    bool overtaken = false;  // A later primary's message has been delivered.
+  };
   struct Channel {
     std::size_t clients = 0;
     Feed* feed = nullptr;
     std::uint64_t attempt = 0;  // Names its subscription on that feed.
     bool confirmed = false;
-    bool established = false;  // Its clients are owed every message.
-    std::int64_t epoch = 0;    // Of its shard, where it was last confirmed.
-    Feed* former = nullptr;    // That node has yet to confirm the end of the subscription.
-    bool moved_on = false;     // Since then, the new primary has brought a message.
+    bool established = false;     // Its clients are owed every message.
+    std::int64_t epoch = 0;       // Of its shard, where it was last confirmed.
+    std::vector<Former> formers;  // The oldest first.
     Instant deaf_since = kNever;
     std::optional<Address> awaited_at;  // This gateway's messages for that node wait meanwhile.
     Mark changed = 0;
