@@ -17,6 +17,10 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency, unsigned unbor
   for (NodeNumber number = 0; number < shards_.size() * kCopies; ++number)
     nodes_.push_back(std::make_unique<Node>(stage, number, map, [this](Node& node) { start_round(node); }));
   for (const auto& origin : nodes_) origin->carry = std::bind_front(&Cluster::carry, this, std::ref(*origin));
+  for (const auto& node : nodes_)
+    node->committed = [this] {
+      return messages_.empty() ? messaging::Place() : messaging::Place{Epoch(1), messages_.size()};
+    };
   for (Truth& truth : shards_) {
     install(truth, truth.shard.id * kCopies);
     for (const auto& node : nodes_) node->hear(truth.shard);

@@ -17,15 +17,19 @@ class Hub {
 
   explicit Hub(Send send) : send_(std::move(send)) {}
 
-  // Unless the log `reaches` back, a listener starts at its end.
-  void take(std::uint64_t link, const messaging::Frame::Body& body, bool leads, bool reaches) {
+  // Unless the log `reaches` back, a listener starts at its end. A new one starts behind all that is
+  // `committed`, however late this node is, since a real hub has all that anyone has heard of (P1).
+  void take(std::uint64_t link, const messaging::Frame::Body& body, bool leads, bool reaches,
+            messaging::Place committed) {
     namespace frame = messaging::frame;
     const bool listens = listeners_.contains(link);
     const auto start = [&](const frame::Listen& listen) {
       listeners_.erase(link);
       if (!leads) return send_(link, frame::Dismissed{});
       listeners_[link] = std::ranges::any_of(listen.wants, &frame::Want::subscribers);
-      const messaging::Place from = listen.from && (reaches || *listen.from > end()) ? *listen.from : end();
+      const messaging::Place from = !listen.from ? committed
+                                    : reaches    ? *listen.from
+                                                 : std::max(*listen.from, end());
       send_(link, frame::Started{listen.ask.serial, {listen.ask.serial, from}});
       for (auto next = log_.upper_bound(from); next != log_.end(); ++next) forward(link, *next);
       send_(link, frame::Heartbeat{listen.ask.serial, end()});

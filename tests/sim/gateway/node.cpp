@@ -252,7 +252,8 @@ void Node::pass_to_own_hub(const commands::Session& link, std::string_view bytes
   const auto* const listen = std::get_if<messaging::frame::Listen>(&frame.body);
   const bool trimmed = listen != nullptr && listen->from && stage_.random.chance(0.02);
   feeds_closed += trimmed ? 1 : 0;
-  hub_.take(link.id, frame.body, slots_.contains(messaging::kHubSlot), !trimmed);
+  const bool leads = slots_.contains(messaging::kHubSlot);
+  hub_.take(link.id, frame.body, leads, !trimmed, committed());
 }
 
 void Node::send_frame(std::uint64_t link, messaging::Frame::Body body) {

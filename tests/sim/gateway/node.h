@@ -76,6 +76,7 @@ class Node final : public commands::Host {
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   std::multimap<Instant, std::string> fed_messages;
+  std::function<messaging::Place()> committed;  // The place of the cluster's latest message.
   unsigned feeds_closed = 0;  // For a message that had been overtaken, or that its log no longer had.
   keyspace::Keyspace db;
   std::vector<Shard> map;

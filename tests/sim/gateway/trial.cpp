@@ -205,6 +205,8 @@ class Trial {
       if (operation.reply.is_error() && !(harsh_ && expected))
         throw Violation{"a client got an error", operation.reply.text};
     }
+    // The last subscriber must not be passed to a gateway that has stopped.
+    if (!replacements_.empty()) replacements_.back().end();
     subscribe();
     stage_.run_to(stage_.now() + 1s);
     Application& publisher = add_application(gateways_.front());
