@@ -197,6 +197,25 @@ def test_a_subscriber_is_closed_if_a_primary_stops_with_its_messages_unsent(netw
 
 
 @pytest.mark.slow
+def test_a_gateway_that_is_behind_at_a_hand_over_keeps_a_keys_events_in_order(make_cluster):
+    cluster, key = make_cluster(shards=1, notify_keyspace_events="KA"), "k" * 200
+    gateway, (old, heir, _) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber, old.connect() as writer:
+        assert subscriber.call("SUBSCRIBE", f"__keyspace@0__:{key}")
+        wait_until(lambda: heir.call("CLIENT", "LIST", "TYPE", "pubsub"), "the link")
+        gateway.pause()
+        for _ in range(10):
+            assert set(writer.pipeline([("SET", key, 1)] * 1000)) == {"OK"}
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda: heir.call("DEL", key) == 1, "the hand-over")
+        gateway.resume()
+        heard = []
+        with contextlib.suppress(ConnectionError):
+            while len(heard) <= 10_000:
+                heard.append(subscriber.read()[-1])
+        assert heard[:-1] == ["set"] * (len(heard) - 1) and "set" not in heard[10_000:]
+
+
 def test_a_subscriber_to_events_stays_when_its_primary_hands_over_and_stops(make_cluster):
     cluster = make_cluster(shards=1, notify_keyspace_events="K$")
     gateway, (old, *replicas) = cluster.add_gateway(), cluster.copies()

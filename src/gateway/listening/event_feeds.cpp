@@ -108,6 +108,9 @@ void EventFeeds::tick(Instant now) {
     if (now - Link::kLongestSilence >= node.deaf_since) miss(address, node.slots);
     ++next;
   }
+  std::erase_if(ahead_, [&](const auto& each) {
+    return !nodes_.contains(each.second) || is_sole_source(each.second, each.first);
+  });
   settle(now);
 }
 
@@ -161,6 +164,19 @@ bool EventFeeds::is_heard(const Topic& topic, Serial serial) const {
   return any;
 }
 
+bool EventFeeds::is_sole_source(const Address& node, Slot slot) const {
+  return nodes_.at(node).slots.contains(slot) &&
+         std::ranges::none_of(nodes_, [&](const auto& each) { return each.second.owed.contains(slot); });
+}
+
+// A former primary's events must not follow its successor's, which may come before the map names it.
+bool EventFeeds::is_in_order(const Address& node, Slot slot) {
+  if (const auto ahead = ahead_.find(slot); ahead != ahead_.end())
+    return ahead->second == node || (ahead_.erase(ahead), false);
+  if (!nodes_.at(node).owed.contains(slot) && !is_sole_source(node, slot)) ahead_.emplace(slot, node);
+  return true;
+}
+
 void EventFeeds::settle(Instant now) {
   if (waiting_.empty()) return;
   Serial everywhere = serials_;
@@ -201,7 +217,11 @@ void EventFeeds::on_push(Feed& feed, const Feed::Push& push) {
   const bool pattern = word == "emessage";
   const auto held = held_.find({pattern ? ChannelKind::kPattern : ChannelKind::kPlain, std::string(first)});
   if (held == held_.end() || !held->second.established) return;
-  parts_.topics.deliver(held->first, pattern ? second : first, pattern ? third : second);
+  const std::string_view channel = pattern ? second : first, text = pattern ? third : second;
+  constexpr std::string_view kOfKey = "__keyspace@0__:";
+  const Slot slot = key_slot(channel.starts_with(kOfKey) ? channel.substr(kOfKey.size()) : text);
+  if (!is_in_order(feed.node(), slot)) return miss(feed.node(), SlotSet(slot, slot));
+  parts_.topics.deliver(held->first, channel, text);
 }
 
 // A primary may have acknowledged changes whose events it had not sent.

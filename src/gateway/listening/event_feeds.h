@@ -57,6 +57,8 @@ class EventFeeds final : Feed::User {
   void await_last_events(const Holding& left);
   void check_succession(const Holding& gained);
   bool is_heard(const Topic& topic, Serial serial) const;
+  bool is_sole_source(const Address& node, Slot slot) const;
+  bool is_in_order(const Address& node, Slot slot);
   void settle(Instant now);
   void miss(const Address& node, const SlotSet& slots);
   void miss(const Topic& topic, Held& held);
@@ -68,6 +70,7 @@ class EventFeeds final : Feed::User {
   std::map<Address, Node> nodes_;
   std::vector<Holding> holdings_;  // By shard.
   std::vector<Holding> departed_;  // Slots whose next primary is not known yet.
+  std::map<Slot, Address> ahead_;  // Who has sent a slot's events before its former primary's last word.
   bool notifying_ = false;         // Any node has been.
   std::set<Address> unheard_;      // Primaries for whose silence clients have been spared.
 };
