@@ -71,6 +71,11 @@ Three shards of three copies ran on four cores of a very busy machine, three tim
 - A new gateway has no level until its first login has brought a map. It took that for level 4, and closed its first subscriber.
 - A node built no events while its only subscription was a gateway's to one channel of them.
 - One message of 3 MB for 100 subscribers took a gateway of 128 MB to 137 MB, since all copies are now made within one turn. A client is now shed before the copy.
+- Gateway seeds 142 and 257 closed a subscriber "for nothing". The stand-in hub had started a new listener at the end of a late copy of the log, against P1, so the gateway got old messages twice. The stand-in now starts behind all that is committed.
+- Gateway seed 138 was the product's fault. A shard channel remembered one former primary, and two quick changes closed its subscribers. It now remembers each one.
+- In gateway seed 261, a shared link was reset at 3.03 s while its replies were stalled, and the gateway gave it up only at 5.0 s. A client joined it at 3.36 s, was confirmed without the hub, and was closed when the hub answered. The gateway cannot know what that client has missed. The judge allows a close if the subscriber's link was harmed, but had booked the harm before the client came. It now books such a reset again when the stall ends. An excuse for a message published in between was tried first, and did not fit the seed.
+- With the hub's shard down, a waiting `PUBLISH` hid a healthy shard's request behind it, which then waited for `--doubt-time`. It now counts as a command with no key, as it did in 0.3.1.
+- A gateway that was behind at a hand-over passed on a key's deletion before its earlier writes. It now closes the subscriber. Holding the new primary's events back would keep the subscriber, but needs a bounded buffer.
 
 ## What is left
 

@@ -199,9 +199,17 @@ void Cluster::lose_replies(Duration length) {
     wire.peer().stall_until(stage_.now() + length);
     stage_.after(length / 2, [this, &wire] {
       feeds_harmed_ += Node::is_feed(wire) ? 1 : 0;
+      if (Node::is_feed(wire)) book_late_reset(wire.peer());
       wire.reset();
     });
   }
+}
+
+// Subscribers share a link, so one may join a link whose reset has yet to reach the gateway.
+void Cluster::book_late_reset(Wire& gateways_end) {
+  if (stage_.now() >= gateways_end.stalled_until()) return void(++feeds_harmed_);
+  stage_.after(gateways_end.stalled_until() - stage_.now(),
+               [this, &gateways_end] { book_late_reset(gateways_end); });
 }
 
 void Cluster::strike(Duration longest, bool harsh) {

@@ -67,6 +67,7 @@ class Cluster {
   Truth& shard_of(const Node& node) { return shards_[node.number / kCopies]; }
   Node& primary_of(const Truth& truth) { return *nodes_[truth.primary]; }
   void carry(const Node& origin, const std::string& channel, const std::string& text, commands::MessageId id);
+  void book_late_reset(Wire& gateways_end);
   void pass_on(NodeNumber from, NodeNumber to, Task arrival);
   void start_round(Node& node);
   void install(Truth& truth, NodeNumber primary);

@@ -21,7 +21,7 @@ TEST(Gateways, KeepEveryRule) { expect_every_rule_kept(run_seed, 400); }
 
 // These once closed a subscriber that had missed nothing, or left one open that had.
 TEST(Gateways, CloseASubscriberOnlyForAGap) {
-  for (const std::uint64_t seed : {257, 2021, 2167, 4834, 5419, 900425, 901231})
+  for (const std::uint64_t seed : {257, 261, 2021, 2167, 4834, 5419, 900425, 901231})
     EXPECT_FALSE(run_seed(seed, Detail::kSilent).violation) << "seed " << seed;
   for (const std::uint64_t seed : {18, 142, 1219, 2001, 2763})
     EXPECT_FALSE(run_trial(seed, Detail::kSilent, {.replacing = true}).violation) << "seed " << seed;

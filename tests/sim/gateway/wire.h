@@ -19,6 +19,7 @@ class Wire final : public gateway::Socket {
   static void join(Wire& left, Wire& right);
   // Nothing arrives at this end until then. What was sent is still delivered, even if the sender has closed.
   void stall_until(Instant until) { stalled_until_ = std::max(stalled_until_, until); }
+  Instant stalled_until() const { return stalled_until_; }
   // Both ends hear of it soon, and what is on its way may be lost.
   void reset();
   void pass_to(Task after_event) { after_event_ = std::move(after_event); }
