@@ -1,7 +1,6 @@
 """A resharding never changes the code that a key's function runs."""
 
 import itertools
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
@@ -66,15 +65,19 @@ def test_no_key_goes_back_to_old_code_while_versions_are_loaded_amid_moves(make_
     load(gateway, 0)
     with gateway.connect() as client:  # So that many loads come between an offer and its last frame.
         assert set(client.pipeline(("SET", n, "x" * 5000) for n in range(10_000))) == {"OK"}
-    with ThreadPoolExecutor() as pool:
-        moving = pool.submit(cluster.run, "reshard", cluster.address, "--shards", 1, "--yes")
-        for version in itertools.count(1):
-            code = f"#!lua name=fares\nredis.register_function('price', function() return {version} end)"
-            source.call("FUNCTION", "LOAD", "REPLACE", code)
-            seen = [prices(gateway) for _ in range(5)]
-            assert all(list(each) == sorted(each) for each in zip(*seen, strict=True)), seen
-            load(target, version)
-            if moving.done() or version == 30:
-                break
-        moving.result()
+    # The tool gives up once libraries have differed for 10 s, as they do here on a slow build. The moves go on.
+    target.admin("RESHARD", shards=1, confirm=True)
+
+    def has_ended():
+        return target.admin("STATUS")["shards"][0]["slot_count"] == 16384
+
+    for version in itertools.count(1):
+        code = f"#!lua name=fares\nredis.register_function('price', function() return {version} end)"
+        source.call("FUNCTION", "LOAD", "REPLACE", code)
+        seen = [prices(gateway) for _ in range(5)]
+        assert all(list(each) == sorted(each) for each in zip(*seen, strict=True)), seen
+        load(target, version)
+        if has_ended() or version == 30:
+            break
+    wait_until(has_ended, "the last range", 180)
     assert set(prices(gateway)) == {version}

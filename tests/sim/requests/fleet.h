@@ -20,6 +20,11 @@ class Fleet {
   // The nodes that take themselves for the slot's primary. Some may be wrong.
   Nodes claimants_of(Slot slot) const;
 
+  // The nodes outlive the gateways, and must not write to their wires afterwards.
+  void unplug() {
+    for (gateways::Wire& wire : wires_) wire.user = nullptr;
+  }
+
   // Starts one fault, which soon ends by itself.
   void strike();
   // Waits until the last fault has ended, and the cluster is at full strength.

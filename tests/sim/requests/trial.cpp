@@ -25,6 +25,7 @@ class Trial {
       gateways_.emplace_back(stage_, fleet, fleet.world.plan.latency, options, Node::table());
     }
   }
+  ~Trial() { fleet_.unplug(); }
 
   void run() {
     write_settled_keys();
