@@ -20,4 +20,5 @@ def plain(test: str, kind: str) -> Demand:
 def sanitized(test: str, kind: str) -> Demand:
     if "_under_load" in test:
         return Demand(4, own=True)
-    return {UNTIMED: Demand(0.75), TIMED: Demand(2, own=True), LOADED: Demand(3, own=True)}[kind]
+    # An untimed test uses about 0.8 cores. The rest is room for its bursts, which the builds use meanwhile.
+    return {UNTIMED: Demand(1.25), TIMED: Demand(2, own=True), LOADED: Demand(3, own=True)}[kind]

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 
-from .job import FAILED, Outcome
+from .job import Outcome
 
 FILE = Path(__file__).with_name("durations.txt")
 USUAL, LONG = 3, 15
@@ -27,6 +27,6 @@ def expected(name: str) -> int:
 
 def learn(outcomes: Iterable[Outcome]) -> None:
     """Replaces the file, so the outcomes should be those of a whole run."""
-    long = (each for each in outcomes if each.seconds >= LONG and each.verdict != FAILED)
+    long = (each for each in outcomes if each.seconds >= LONG)
     longest = {without_suite(each.name): each.seconds for each in sorted(long, key=lambda each: each.seconds)}
     FILE.write_text("".join(f"{seconds:.0f} {name}\n" for name, seconds in sorted(longest.items())))

@@ -85,16 +85,18 @@ class Suites:
         # This build compiles each file alone, which shows a missing include.
         thread = [f"BUILD={self._thread}", "SANITIZE=thread", "UNITY=1"]
         make = ["make", f"JOBS={self._cores}"]
+        # Several idle builds run at once, and more compilers would only crowd out the simulators.
+        idle = ["make", f"JOBS={(self._cores + 1) // 2}"]
         some, more = Demand(self._cores / 8, idle=True), Demand(self._cores / 4, idle=True)
         steps = [
             Job("programs", [*make, "test-programs", *plain], Demand(self._cores / 8)),
             Job("clients-install", [*make, "clients"], Demand(0.25)),
             Job("kubernetes-install", [*make, "kubernetes"], Demand(0.25)),
-            Job("build-tests", [*make, "build-tests", *plain], some, needs=("programs",)),
-            Job("thread-programs", [*make, "test-programs", *thread], more),
-            Job("address-programs", [*make, "test-programs", *address], more),
-            Job("address-tests", [*make, "build-tests", *address], some, needs=("address-programs",)),
-            Job("releases", [*make, "releases"], some),
+            Job("build-tests", [*idle, "build-tests", *plain], some, needs=("programs",)),
+            Job("thread-programs", [*idle, "test-programs", *thread], more),
+            Job("address-programs", [*idle, "test-programs", *address], more),
+            Job("address-tests", [*idle, "build-tests", *address], more, needs=("address-programs",)),
+            Job("releases", [*idle, "releases"], some),
         ]
         return [replace(step, prepares=True) for step in steps]
 
