@@ -5,7 +5,7 @@ import subprocess
 import threading
 
 import pytest
-from harness import QUORATE, key_in, quorate, wait_until
+from harness import QUORATE, Error, key_in, quorate, wait_until
 from harness.network import drop_packets, private_network
 from harness.process import Process
 
@@ -275,8 +275,15 @@ def half_restored(make_cluster, folder):
                 restore.pause()
             return 0 < first.call("DBSIZE") < 150
 
+        def answer(read):
+            """A primary that is starved of processor time may hand over meanwhile."""
+            reply = cluster.primary().call(*read)
+            if isinstance(reply, Error) and reply.code == "MOVED":
+                return next(node for node in cluster.nodes if node.address == reply.split()[2]).call(*read)
+            return reply
+
         def check_whole(lacking=()):
-            assert [cluster.primary().call(*read) for read in reads] == expected
+            assert [answer(read) for read in reads] == expected
             assert cluster.call("EVALSHA", script, 1, "hold") == "12.50"
             cluster.wait_identical(lacking)
 
