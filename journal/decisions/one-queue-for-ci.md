@@ -29,10 +29,36 @@ These runs were on four cores, under ThreadSanitizer.
 | Tests | Cores each | Result |
 | --- | --- | --- |
 | 255 sampled tests, nearly all untimed | 0.75 of the pool | All passed. The untimed ones used 828 s of processor time in 1,282 s |
-| 57 timed tests | 2 of their own | All passed, but nine used over 1.7 cores. So they now get three |
+| 57 timed tests | 2 of their own | All passed, but nine used over 1.7 cores. So those with a load now get three |
 | 7 tests whose names say `under_load` | 4 of their own | All passed, on 1.8 to 3.0 cores |
 
 The two tests that were known to be unsteady, `test_reshard_grows_and_shrinks_under_load` and `test_the_password_rotates_under_load`, are in the last row. They use 2.0 to 2.7 cores, and had 2.3 on average before, shared with builds.
+
+## The first whole runs
+
+Both shared the machine with other work, which took about a fifth of it in the second. So neither gives a clean time.
+
+The first was stopped after 600 s with 60 tests done, since the builds had reserved all cores. Now waiting tests may take half of what idle jobs reserve. In the second run that finished 1,800 tests beside the builds.
+
+The second ran about 5,250 tests, and all but three simulators' jobs had ended after 1,560 s. It used 30,200 s of processor time, which is 16 minutes on 32 cores. Computing is over half of that:
+
+| Work | Processor seconds |
+| --- | --- |
+| The plain programs, and the plain tests' build | 1,307 and 1,816 |
+| The same under AddressSanitizer | 1,782 and 2,493 |
+| The programs under ThreadSanitizer, each file alone | 2,898 |
+| Release 0.3.1 | 1,243 |
+| Lint and the models | 648 and 582 |
+| Unit tests and simulators | About 2,500 |
+| `tests/cluster` under AddressSanitizer, and under ThreadSanitizer | 4,242 and 5,526 |
+
+A precompiled header of the 56 commonest library headers saved only 15% on two units, so it was left out.
+
+Sanitized tests used 0.7 to 0.9 cores each, and had been given 0.75. So the pool was full: a simulator with 220 s of work took 968 s, and a primary under AddressSanitizer handed over in the middle of a test, probably because it was starved.
+They now get 1.25 cores, and idle builds run half as many compilers. That choice puts steadiness before the 20 minutes.
+`IO_THREADS=2` stays on six files. Those tests use 1.3 cores each, so all files would add about four minutes.
+
+Timed tests used only a third of the cores that they owned, which is the price of their quiet. The 38 scripts of open bugs that are no races mostly use a tenth of a core, and gave the same verdicts on two cores.
 
 ## The eased checks
 
