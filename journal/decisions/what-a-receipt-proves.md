@@ -50,3 +50,11 @@ The proof takes it that no cold roll goes on without a copy that is still runnin
 ## Tests
 
 `test_receipts_do_not_vouch_for_snapshots_that_return_to_their_hosts`, the story of `F3_receipt`, and for the cost `ARackThatRunsOnVouchesForOneThatRestartsBesideADeadOne` and `AfterEveryNodeIsKilledOnlyTheShardOfASilentNodeWaits`.
+
+## The wait for a warm renewal could go on for ever
+
+Seed 100002092, one of 1,840 in a sweep, lost its roll. Two of three nodes were killed just after they had dropped the third.
+A pre-vote shows no accepted records, so it looked warm, and that started the driver's wait anew. The seal then showed the record,
+the driver waited for 10 s, and a rival outbid it meanwhile. A wait that has begun under a seal now outlasts later pre-votes.
+Two other cures were weighed and not built. Never starting the wait anew in a pre-vote would let an old deadline make a renewal cold at its first answers.
+Not waiting when an accepted record has no running copy would leave the same duel where such a copy is only silent.

@@ -81,8 +81,14 @@ bool Renewer::is_warm() const {
 // A cold renewal makes shards wait for silent nodes, so the first voters to answer must not decide on one.
 bool Renewer::may_yet_be_warm() {
   if (step_ == Step::kClaiming) return false;
-  if (is_warm()) return cold_at_ = kNever, false;
+  if (is_warm()) {
+    // A pre-vote shows no accepted records. If it renewed a sealer's wait, rivals would outbid it for ever.
+    if (step_ == Step::kSealing) waited_under_seal_ = false;
+    if (!waited_under_seal_) cold_at_ = kNever;
+    return false;
+  }
   if (tally_.total() < map_.roll().majority()) return false;
+  waited_under_seal_ |= step_ == Step::kSealing;
   cold_at_ = std::min(cold_at_, timers_.now() + timing_.wait_for_warm());
   const bool receipts_may_do = tally_.may_get_receipts() && each_shard_runs(map_);
   if (receipts_may_do && tally_.has_receipts()) witnesses_.ask_afresh();
@@ -258,6 +264,7 @@ void Renewer::turn() {
     step_ = Step::kIdle;
     ballot_ = {};  // RivalDrivers counts a roll's seals from one.
     rivals_ = {};
+    waited_under_seal_ = false;
     cold_at_ = kNever;
     scheduler_.forget_need();
   }

@@ -76,6 +76,7 @@ class Renewer {
   RenewalBallot seal_seen_;
   RivalDrivers rivals_;
   Instant cold_at_ = kNever;  // Until then it tries for a renewal that is not cold.
+  bool waited_under_seal_ = false;
 
   std::vector<Seat> wanted_;
   Step step_ = Step::kIdle;
