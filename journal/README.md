@@ -37,6 +37,10 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 
 - [Functions in moves](decisions/functions-in-moves.md). a move's target declines a range unless it has exactly the source's libraries.
 
+### Gateways
+
+- [One log for messages, and a gateway that listens once](decisions/one-log-for-messages.md). Carry all classic messages in one log, keep the cluster's subscriptions beside it, and let a gateway listen there once for each login.
+
 ### Gateways and clients
 
 - [Client-side caching](decisions/client-side-caching.md). Track reads on the shared link, and settle every doubt with a null.
@@ -61,6 +65,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [The groundwork of 0.3.0](decisions/groundwork-of-0.3.0.md). Compile files together, drop protocol level 1, and part the manual.
 - [A load generator that checks its answers](decisions/load-generator.md). Check answers while generating load.
 - [The manual against the requirements, and against itself](decisions/manual-against-the-requirements.md). Settle each contradiction towards the stronger promise.
+- [One queue for CI](decisions/one-queue-for-ci.md). Run all builds and suites in one queue, and give timed tests cores of their own.
 - [Tests that failed once in hundreds of runs](decisions/rare-failures.md). Tests that failed once in hundreds of runs.
 - [The simulator: what it checks, and what it found](decisions/simulator.md). Run the real protocol under seeded faults.
 - [The drills could not see a log that never syncs](decisions/strict-drills.md). Cut the drills' power under a drive that loses its cache.
@@ -82,6 +87,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [Memory that others take](decisions/memory-that-others-take.md). Refuse to grow when the kernel has little memory left.
 - [Notifications, eviction, hot keys and HyperLogLog](decisions/notifications-eviction-hot-keys.md). Derive notifications from effects, and evict only named keys.
 - [A ONCE token is an ordinary string key](decisions/once-tokens.md). Store a token as an ordinary key.
+- [Receive buffers are paid for before they grow](decisions/receive-buffers.md). A client's receive buffer is locked, counts at its full size, and grows only by what the budget has paid for.
 - [A sorted set's order is a B+tree, kept only while someone reads it](decisions/sorted-set-order.md). Keep the order in a B+tree, only while it is read.
 - [A request that the server stops is undone](decisions/undo-log.md). Undo a request that the server stops.
 
@@ -98,6 +104,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [Threads for the sockets of gateways and nodes](decisions/io-threads.md). Let other threads make the system calls.
 - [io_uring, epoll, and two things that did not help](decisions/io-uring-and-epoll.md). Keep both ways of moving bytes.
 - [Requests for large values take turns, and clients that do not read are shed](decisions/large-requests-take-turns.md). Let requests for large values take turns.
+- [Laying a logger's log over an older copy](decisions/laying-a-loggers-log.md). Give a logger whole keys in marks that only a recovery reads.
 - [Loggers: writing with one full copy](decisions/loggers.md). Let a joiner sync writes during its full copy.
 - [Where most clients read, a follower reports its sync with the next round](decisions/one-acknowledgement-a-round.md). Report a sync with the next round where most clients read.
 - [Shedding only the clients that waiting does not slow](decisions/overload.md). Share time among users, and shed open loops.
@@ -109,8 +116,17 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [A TLS connection's first reply, and certificates that fail quietly](decisions/tls-handshakes.md). Acknowledge the end of a handshake at once.
 - [Refusals and commands have types, and a request passes a list of checks](decisions/typed-refusals.md). Give refusals and commands types, and judge a request by a list of checks.
 
+### Scripts
+
+- [Marks for flushes of scripts](decisions/script-flushes.md). each shard stores a mark of its flushes, and takes a gateway's copy of a script only if the copy is newer, so a gateway asks nothing before an `EVALSHA`.
+
+### Security
+
+- [A gateway's own login](decisions/gateway-logins.md). a node takes a gateway's word for a client only with a login that has the right `gateway|for`, and no credential lets a gateway act as another user.
+
 ### Slow machines
 
+- [Deputies on demand](decisions/deputies-on-demand.md). A late replica can be assisted by a deputy instead of being dropped. The fourteen rules are checked in Spin, and the feature is not built.
 - [A joiner that makes no progress](decisions/joiners-that-stall.md). Replace a joiner that makes no progress.
 - [Judging health from one table](decisions/judging-health-from-one-table.md). Judge copies from one table of evidence.
 - [One lost packet](decisions/one-lost-packet.md). Shorten TCP's wait before it sends again.
@@ -139,7 +155,12 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 ### Subject
 
 - [A restarted source waits](decisions/a-restarted-source-waits.md). A source that has restarted serves only on its standby's word or an operator's, and never after a timeout.
+- [Epochs by time that has surely passed](decisions/epochs-by-time-that-has-surely-passed.md). In a recovered cluster, a restart raises the epochs by the clock only as far as its nodes have counted the time themselves.
 - [No blocking pop after the end of input](decisions/no-pop-after-the-end-of-input.md). A blocking pop takes nothing once its client has closed the sending side, at a node and through a gateway.
+- [Speaking only levels 4 and 5](decisions/one-protocol-below-the-newest.md). Release 0.4.0 speaks only its own protocol level and that of 0.3.1, and a stored roll of a lower level counts as level 4.
+- [The real path of a request runs in the simulator](decisions/simulating-the-request-path.md). Real gateways and direct clients talk to nodes that run the real stream, dispatcher, checks, executor, copy, store and agent, under one seed.
+- [A request with ONCE is in doubt until a primary has looked](decisions/typed-fates.md). Each request has a typed fate, which one exit in the node and one in the gateway turn into words.
+- [What a receipt proves](decisions/what-a-receipt-proves.md). A receipt alone vouches for no folder, and counts only beside a running copy of every shard.
 
 ### The cluster's state
 
@@ -157,8 +178,10 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 ### Tools and operations
 
 - [A history that lasts](decisions/a-history-that-lasts.md). Keep events in a file, and let a gateway name its client in a prefix.
+- [Bounding the time of a restore](decisions/bounding-the-time-of-a-restore.md). Store how wrong each date may be, and cut a restore that much earlier.
 - [Metrics and the status page share the client port](decisions/http-on-the-client-port.md). Serve HTTP on the client port.
 - [Running under Kubernetes](decisions/kubernetes.md). Running under Kubernetes.
+- [A lock on a Redis or Valkey target](decisions/lock-on-a-redis-target.md). Take the right to write from the target's other users, and fail at a failover without that lock.
 - [Migrating: copy changed keys afresh, and replay only the large ones](decisions/migration.md). Copy changed keys afresh, and replay only large ones.
 - [MONITOR, and a gateway's count of keys](decisions/monitor.md). Filter commands at the node, and count a gateway's keys without waiting.
 - [A restore starts a shard again after a hand-over](decisions/restore-and-hand-overs.md). Send whole keys, so that they can be sent again.
@@ -245,6 +268,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [A command for every shard missed slots](bugs/clients/commands-for-every-shard.md)
 - [A gateway's dead link held a popped element for 20 s](bugs/clients/dead-link-holds-a-popped-job.md)
 - [A deletion passed a refused write at a gateway](bugs/clients/deletion-passes-a-refused-write.md)
+- [A direct KEYS listed keys twice](bugs/clients/direct-keys-repeats-keys.md)
 - [A failover kept half of a request that changed several slots](bugs/clients/failover-splits-a-request.md)
 - [Requests that ran in part, or far past the limit of memory](bugs/clients/half-run-requests.md)
 - [A key that a listing showed gone came back](bugs/clients/key-seen-gone-comes-back.md)
@@ -336,7 +360,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [A gateway that reached no cluster replaced one that did](bugs/gateway/gateway-take-over-by-a-stray.md)
 - [A gateway treated closing and blocked clients worse than a node does](bugs/gateway/gateway-unlike-a-node.md)
 - [A gateway whose password file hung did not exit](bugs/gateway/gateway-with-a-hung-file-does-not-exit.md)
-- [A gathered reply passes a gateway's memory](bugs/gateway/gathered-reply-passes-a-gateways-memory.md)
+- [A gathered reply passed a gateway's memory](bugs/gateway/gathered-reply-passes-a-gateways-memory.md)
 - [A promotion split a pipeline at a gateway](bugs/gateway/promotion-splits-a-gateways-pipeline.md)
 - [Four tools failed at a plain gateway in front of TLS nodes](bugs/gateway/tools-fail-at-a-plain-gateway.md)
 
@@ -358,6 +382,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [A full copy over unlike data nearly doubled a replica's memory](bugs/memory/full-copy-doubles-memory.md)
 - [A primary handed over to a replica whose disk was full too](bugs/memory/full-primary-hands-over-to-a-full-replica.md)
 - [A small hash whose values grew crashed every copy](bugs/memory/grown-hash.md)
+- [Idle TLS clients escaped `client-memory`](bugs/memory/idle-tls-clients-escape-client-memory.md)
 - [A limit fell below what was in use](bugs/memory/limit-falls-below-use.md)
 - [A request's limits added up to more than the room](bugs/memory/memory-a-requests-limits-add-up-past-the-room.md)
 - [A full node never loaded again in the same container](bugs/memory/memory-full-node-never-loads-again.md)
@@ -377,7 +402,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [A gateway trusted a node that lagged behind its hub](bugs/messages/covering-node-lags-its-hub.md)
 - [A gateway's subscribers missed messages, and stayed open](bugs/messages/cut-off-gateway-leaves-subscribers-open.md)
 - [A frozen primary's subscribers were counted twice](bugs/messages/frozen-primary-doubles-a-count.md)
-- [The simulator says that a gateway closes a subscriber for nothing (open)](bugs/messages/gateway-closes-a-subscriber-for-nothing.md)
+- [The simulator says that a gateway closes a subscriber for nothing](bugs/messages/gateway-closes-a-subscriber-for-nothing.md)
 - [A gateway's `PUBSUB NUMPAT` counted a pattern at each shard](bugs/messages/gateway-counts-a-pattern-at-each-shard.md)
 - [`PUBSUB NUMSUB` counted a subscriber to notifications once for each shard](bugs/messages/gateway-counts-a-subscriber-at-each-shard.md)
 - [A client whose first `SUBSCRIBE` was refused never moved to a new gateway](bugs/messages/gateway-keeps-a-refused-subscriber.md)
@@ -403,7 +428,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [Messages were lost with their hub](bugs/messages/messages-lost-with-their-hub.md)
 - [A gateway's subscribers missed messages as they moved, and stayed open](bugs/messages/moving-subscribers-miss-messages.md)
 - [A migration of 0.2.1 never got ready after an upgrade](bugs/messages/old-migration-takes-messages-for-flushes.md)
-- [One publisher's channels arrive out of order (open)](bugs/messages/one-publishers-channels-arrive-out-of-order.md)
+- [One publisher's channels arrive out of order](bugs/messages/one-publishers-channels-arrive-out-of-order.md)
 - [A timer decided a publisher's order, and dropped other clients' messages](bugs/messages/overtaken-messages.md)
 - [A paused gateway dropped a new subscriber's first message](bugs/messages/paused-gateway-drops-a-first-message.md)
 - [`PUBLISH` fails while its hub's shard takes no writes (open)](bugs/messages/publish-fails-while-one-shard-is-down.md)
@@ -500,6 +525,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [Replicas that had every acknowledged write were not promoted](bugs/replication/dropped-replicas-are-not-promoted.md)
 - [A shard went on serving old data after a node had exposed it](bugs/replication/exposed-shard-goes-on-serving.md)
 - [A primary outlived an admission that the voters had forgotten](bugs/replication/forgotten-admission.md)
+- [A lone primary asked the voters only once for a round](bugs/replication/lone-primary-asks-the-voters-only-once.md)
 - [No node led after a restart on a network with a round trip of 2.4 s](bugs/replication/long-round-trip.md)
 - [A repeat under ONCE confirmed a write that one copy held](bugs/replication/reply-rests-on-one-copy.md)
 - [A slow copy was replaced by a spare of another zone](bugs/replication/slow-copy-is-replaced-from-another-zone.md)
@@ -721,6 +747,7 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 - [`quorate drill` reported lost writes where a node had refused a connection](bugs/tests/drill-takes-a-refused-connection-for-a-write.md)
 - [A drill took `OOM` for lost writes](bugs/tests/drill-takes-oom-for-lost-writes.md)
 - [Guards that tested something else](bugs/tests/guards-that-tested-something-else.md)
+- [The story of a rack's loss on a slow network passed by its seed](bugs/tests/rack-loss-story-passes-by-its-seed.md)
 - [Two benchmarks had not ended at their time limits](bugs/tests/two-benchmarks-did-not-end.md)
 - [Two tests failed on a busy machine](bugs/tests/two-tests-fail-on-a-busy-machine.md)
 
@@ -742,7 +769,10 @@ An entry describes the code of its day, and [the design pages](../docs/dev/desig
 
 ## Prototypes
 
+- [check-deputies](prototypes/check-deputies)
 - [common-lane](prototypes/common-lane.patch). One lane for all classic channels, which moves when its hub is down. It applies to affb59e8 with `git apply`.
+- [deputies](prototypes/deputies.cases)
+- [deputies](prototypes/deputies.pml)
 - [dictionary-values](prototypes/dictionary-values.patch). JSON strings compressed with a trained dictionary, and bench/dictionary. It applies to 308ef144 with `git apply`.
 - [disk-only-copy](prototypes/disk-only-copy.patch). A third copy that lives only on disk, and bench/disk-only. It applies to 308ef144 with `git apply`.
 - [draft-0.3.0](prototypes/draft-0.3.0.patch). The draft of release 0.3.0 that never landed, with its journal. It applies to 1ca9f06 with `git apply`.

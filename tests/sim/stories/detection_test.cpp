@@ -11,7 +11,8 @@ STORY(Relays, KeepARackLossWithinASlowNetwork) {
   for (const Loss loss : {Loss::kKill, Loss::kPause}) {
     const Aftermath aftermath = lose_a_rack({.loss = loss, .capacity = {20'000}, .latency = 5ms});
     SCOPED_TRACE(aftermath.summary());
-    EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 150ms : 300ms);
+    // An outage is rounded up to the next 5 ms. See journal/bugs/tests/rack-loss-story-passes-by-its-seed.md.
+    EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 150ms + 1us : 300ms);
     EXPECT_LT(aftermath.packets.datagrams, 100'000);
     EXPECT_LT(aftermath.peak_bus_bytes, 1'000'000);
     EXPECT_EQ(aftermath.take_overs, aftermath.primaries_lost);

@@ -7,9 +7,14 @@ namespace quorate::sim {
 namespace {
 
 STORY(OpenBugs, ARackThatIsCutOffMachineByMachineCostsNoHealthyCopy) {
-  const Aftermath aftermath = lose_a_rack({.nodes = 210, .loss = Loss::kPartition, .stagger = 2s});
-  EXPECT_LT(aftermath.outage, 10s);
-  expect_failure(aftermath.harmed == 0, aftermath.summary());
+  unsigned harmed = 0;
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    const Aftermath aftermath =
+        lose_a_rack({.nodes = 210, .loss = Loss::kPartition, .stagger = 2s, .seed = seed});
+    EXPECT_LT(aftermath.outage, 10s) << aftermath.summary();
+    harmed += aftermath.harmed;
+  }
+  expect_failure(harmed == 0, fmt::format("{} live copies were dropped", harmed));
 }
 
 STORY(OpenBugs, ANetworkPastItsLimitFailsOverInTime) {

@@ -685,8 +685,15 @@ std::optional<Violation> ending_of(void (*story)()) {
   return std::nullopt;
 }
 
+// Few seeds catch these rules, so the search begins at one that did. After a change of timing, find the next
+// with: simulate --break RULE --seeds 5000 --jobs 32 --failures 1
+const std::map<std::string, std::uint64_t> kFirstSeeds{{"S11_merge_vote", 3815}, {"S15_committed", 208}};
+
 std::optional<Violation> search(const std::string& rule) {
-  for (std::uint64_t seed = 1; seed <= 5000; ++seed) {
+  constexpr std::uint64_t kSeeds = 5000;
+  const std::uint64_t first = kFirstSeeds.contains(rule) ? kFirstSeeds.at(rule) : 1;
+  for (std::uint64_t tried = 0; tried < kSeeds; ++tried) {
+    const std::uint64_t seed = (first - 1 + tried) % kSeeds + 1;
     Plan plan = draw_plan(seed);
     plan.followed = rule.starts_with('C');
     std::optional<Violation> violation = run_trial(plan).violation;
