@@ -13,3 +13,5 @@
 {"latency does not recover", "seed=800000799 scenario=sickness shards=5 nodes_per_host=2 node_timeout=400ms evict_after=1000ms slow_margin=2ms replace_after=1000ms perturbation=1152433321205194898 backlog_bytes=4000 compact_after_bytes=1048576 small_block_bytes=0 unsynced_bytes=2000 queued_piece_bytes=50 latency=1ms first_retransmit=200ms queue_stall=2ms link_window=200"},
 // A replica whose link flaps stays, soon after the other replica's did.
 {"latency does not recover", "seed=10581 scenario=sickness shards=1 first_retransmit=200ms"},
+// Most voters restart beside a sick machine, and the renewal is cold although a copy of each shard runs on.
+{"a renewal is cold though every seat has its receipt", "seed=3677 scenario=faults spares=1 racks=1 folders=witnessed_images restart_wait=200ms restart_without_silent=true first_retransmit=200ms fault_gap=654118us longest_fault=20000ms faults=cut_power:2,kill:5,kill_during_disk_work:2,reset_links:2,sicken:4"},
