@@ -60,3 +60,8 @@ The same two scripts that found the slowdowns gave these, in three runs. No conn
 - A first write of 100 KB still takes five round trips, against two with the kernel's own buffers: 12 ms in place of 29, where 5.4 is possible. Linux widens a window only as packets arrive, so only a larger first buffer can mend that. The listener could choose that size by the room.
 - Once the pool is spent, a new connection carries 8 to 16 KB in each round trip, until others close. A window that has been used up could be taken back without loss, which was not built.
 - Links between nodes, and from gateways to nodes, keep the kernel's tuning, and count only as they fill.
+
+## The step became eightfold
+
+`test_a_batch_runs_whole_though_its_replies_meet_a_closed_socket` failed once with fourfold steps. A client sent 49 KB and closed. The gateway's first step gave a buffer of 64 KiB, and the gateway got only 43 KB before its first reply reset the connection.
+With the gateway and its node on one core, 3 of 3,000 such batches were cut, each at the same request. None of 3,000 was cut on 0.3.1, and none of 2,700 with eightfold steps, whose first gives Linux's usual 128 KiB. The figures above are those of fourfold steps.

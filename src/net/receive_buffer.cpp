@@ -9,7 +9,8 @@
 namespace quorate::net {
 namespace {
 
-constexpr std::size_t kGrowth = 4;
+// The first step gives Linux's usual size, which takes in all of a batch whose client has closed at once.
+constexpr std::size_t kGrowth = 8;
 // Input that has waited for the process comes all at once, which says nothing of the path.
 constexpr std::size_t kMostBytesPerMicrosecond = 4000;
 constexpr Duration kTimeToWake = 250us;  // Of both ends together.
