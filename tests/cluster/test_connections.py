@@ -117,7 +117,10 @@ def test_limits_give_errors_and_lose_nothing(make_node):
         assert client.call("DEL", *[f"{{k}}{n}" for n in range(10)]) == 10
         wait_until(lambda: client.call("SET", "k", "v") == "OK", "room for a write")
 
-    crowd = [node.connect() for _ in range(21)]
+    # An earlier connection that closes late would leave its place to the last of the crowd.
+    crowd = [node.connect()]
+    wait_until(lambda: "connected_clients:1\r" in crowd[0].call("INFO", "clients"), "the earlier closes")
+    crowd += [node.connect() for _ in range(20)]
     assert crowd[-1].call("GET", "k") == "ERR max number of clients reached"
     assert crowd[0].call("PING") == "PONG"
     for client in crowd:
